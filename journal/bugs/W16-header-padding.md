@@ -49,4 +49,4 @@ With `MAX_HEADER_BYTES` at 64 MiB, one test of `Cc` ran on a header of that fiel
 
 A streaming evaluator would save the memory, but not the time, which is the matcher's and cannot be cancelled. Any sender could then add minutes to every
 later undo with each email that no active filter has tested. So a limit must exist. The repaired filter also has no verdict to find: at delivery it would have
-refused the email. The case is listed under the limits, and the undo reports each such email.
+refused the email. The case is listed under the limits, and the undo reports each such email. `limits/large_tested_fields_keep_faulty_verdict` shows it.

@@ -11,7 +11,9 @@ Running the old script again instead would need no format, but it would change t
 **Cost.** 10 bytes for each reply, and one SHA-256 on the apply thread.
 
 **Deliveries of 0.4.0** have no digest. If the plan's scripts differ, replay now also runs the live script on the same input, and a reply with another text
-is other mail. Committed results stand, because that applies only to deliveries after the shard's last undo by 0.4.0. Comparing with the queued entry's text
+is other mail. Committed results stand, because that does not apply to a delivery whose script a later undo by 0.4.0 may have changed: one that cancelled a change of
+the mailbox's scripts, replaced the script, or was a revert. At first any undo by 0.4.0 in the shard counted, as `history/outbox_entry_outlasts_undo_of_earlier_release` showed.
+No Java test can, because this release builds no cutover below level 5. Comparing with the queued entry's text
 was rejected: the text goes when the entry is sent, so a later plan would differ. The test's cases at level 4 failed without it.
 
 **Test.** `UserFilterUndoTest.cancellationWithdrawsRepliesWithAnotherText`

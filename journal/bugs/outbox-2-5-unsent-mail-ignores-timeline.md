@@ -20,6 +20,9 @@ Entries of 0.4.0 have no fallback. A refusal derives it from the recorded delive
 since, the recorded ones may be those of the fault. Such an entry still logs the ordinary repeat. A plan skips it if the delivery has no forward, unless an undo of
 0.4.0 has committed since, whose result must stand.
 
+**Two forwards of 0.4.0**, a tester's lead. The first was refused before the upgrade, and the user deleted the email from INBOX. A later undo gave the second entry a fallback, because the plan
+did not count the ordinary repeat as one, and its refusal returned the email. The plan now does. The last case of `secondRefusalAfterAnUndoReturnsNoDeletedEmail` failed without that.
+
 **Cost.** About 15 bytes in a queued entry, and 32 bytes in each plan for an email without a copy. A rejection that the relay refuses now leaves its email in INBOX.
 
 **Test.** `UnsentMailTest`, and the refusals in `UserFilterUndoTest.randomHistoryLosesNothingAndSendsNothingTwice`, which also passed 120 seeds.

@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.PutScript;
@@ -148,8 +149,9 @@ final class ScriptCommands implements ScriptChecker.StoredScripts<CommandExcepti
         }
     }
 
-    private static CommandException classifyFailure(CompletionException failure, MailboxRequest.Builder request) {
-        if (!(failure.getCause() instanceof RefusedException refusal)) {
+    static CommandException classifyFailure(CompletionException failure, MailboxRequest.Builder request) {
+        if (!(failure.getCause() instanceof RefusedException refusal)
+                || refusal.getCode() == FailureCode.FAILURE_CODE_INTERNAL) {
             // NO would tell the client that nothing has changed.
             return request.hasListScripts() || request.hasGetScript()
                     ? createUnavailableError()

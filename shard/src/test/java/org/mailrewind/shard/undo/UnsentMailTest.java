@@ -158,8 +158,10 @@ class UnsentMailTest extends UserFilterFixture {
         assertThat(runUndo(Repair.newBuilder()).getMailboxesChanged()).isZero();
     }
 
-    @Test
-    void secondRefusalAfterAnUndoReturnsNoDeletedEmail() {
+    @ParameterizedTest
+    @CsvSource({"RELEASE_0_5, RELEASE_0_5", "RELEASE_0_4, RELEASE_0_5", "RELEASE_0_4, RELEASE_0_4"})
+    void secondRefusalAfterAnUndoReturnsNoDeletedEmail(FeatureLevel deliveryLevel, FeatureLevel refusalLevel) {
+        featureLevel = deliveryLevel;
         activateScript(FORWARD);
         hijackScript("redirect \"hijacker@example.com\"; " + FORWARD);
         deliverEmail("a");
@@ -169,12 +171,16 @@ class UnsentMailTest extends UserFilterFixture {
                 .setEvent(OutboxEvent.OUTBOX_EVENT_REFUSED)
                 .getActionBuilder()
                 .setRecipient("hijacker@example.com");
+        featureLevel = refusalLevel;
         call(refusal);
         assertThat(listMessages()).containsExactly("INBOX: a");
         emptyFolder("INBOX");
 
+        featureLevel = FeatureLevel.LATEST;
         runUndo(cancelHijacker());
         refuseQueuedMail();
+        assertThat(listMessages()).isEmpty();
+        revertLastUndo();
         assertThat(listMessages()).isEmpty();
     }
 

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -32,6 +33,8 @@ final class RecordedScan {
     /** An answer replaces all fields of a name, and the MTA or the front-end adds or renames these after the scan. */
     private static final Pattern DELIVERY_FIELD_NAME =
             Pattern.compile("Received|Return-Path|Delivered-To|X-Mailrewind-.*", Pattern.CASE_INSENSITIVE);
+
+    private static final Pattern OTHER_SCANNER_FIELD_NAME = Pattern.compile("X-Spam(-.*)?", Pattern.CASE_INSENSITIVE);
 
     private final ScanRecord record;
     private final byte[] originalHeader;
@@ -169,7 +172,7 @@ final class RecordedScan {
         return Rescanner.createAnswer(fields.toByteArray(), fieldsByName.keySet().stream());
     }
 
-    /** Returns the original fields of each name that either scan changes, or that a replay removes anyway. */
+    /** Returns the original fields of each name that either scan changes, and the other fields that a replay removes anyway. */
     private Map<String, List<HeaderField>> groupAffectedFields(RspamdReply reply) {
         Map<String, List<HeaderField>> fieldsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         List<String> names = new ArrayList<>(reply.replacedNames());
@@ -181,6 +184,16 @@ final class RecordedScan {
                 .streamFields()
                 .filter(field ->
                         fieldsByName.containsKey(field.getName()) || ScannerFields.isScannerField(field.getName()))
+                .forEach(field -> addField(fieldsByName, field));
+        // A milter after rspamd can have changed the fields of a name that neither scan writes.
+        names.add(reply.spamFieldName());
+        Predicate<String> isOtherScannersName = OTHER_SCANNER_FIELD_NAME
+                .asMatchPredicate()
+                .and(name -> names.stream().noneMatch(name::equalsIgnoreCase));
+        fieldsByName.keySet().removeIf(isOtherScannersName);
+        storedHeader
+                .streamFields()
+                .filter(field -> isOtherScannersName.test(field.getName()))
                 .forEach(field -> addField(fieldsByName, field));
         return fieldsByName;
     }

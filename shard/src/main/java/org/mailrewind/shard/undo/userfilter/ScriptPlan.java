@@ -1,8 +1,10 @@
 package org.mailrewind.shard.undo.userfilter;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -34,6 +36,9 @@ final class ScriptPlan {
     /** The cutovers, by undo, whose repair is reverted in this plan, and was still in force live at the planned position. */
     private Map<Long, Cutover> retainedCutovers = Map.of();
 
+    /** The committed undos that cancel one of the planned changes, whether or not they are in force. */
+    private final Set<Long> cancellingUndos = new HashSet<>(0);
+
     private ScriptTimeline timeline = new ScriptTimeline();
 
     ScriptPlan(ShardPlan plan) {
@@ -52,10 +57,12 @@ final class ScriptPlan {
 
     void planChange(
             ScriptTable table, Address address, RecordOutline outline, boolean isCancelled, LongPredicate isReverted) {
-        List<Long> revertedUndos = plan.getReplayPlan(address).listCommittedRepairs().stream()
-                .filter(repair -> isReverted.test(repair.undo()) && repair.cancelsVerb(outline))
+        List<Long> undos = plan.getReplayPlan(address).listCommittedRepairs().stream()
+                .filter(repair -> repair.cancelsVerb(outline))
                 .map(Repair::undo)
                 .toList();
+        cancellingUndos.addAll(undos);
+        List<Long> revertedUndos = undos.stream().filter(isReverted::test).toList();
         addEvent(
                 table,
                 new Change(
@@ -130,6 +137,18 @@ final class ScriptPlan {
         return hasRepairBelowLevel5(repair -> repair.undo() > undo
                 && (!repair.revertedUndos().isEmpty()
                         || !repair.cancelledClients().isEmpty()));
+    }
+
+    /**
+     * Returns whether an undo from below feature level 5 may have given the delivery at {@code position} another script.
+     *
+     * @param userFilterUndo the undo whose script replaces the active one in this plan, or zero
+     */
+    boolean isChangedBelowLevel5(long position, long userFilterUndo) {
+        return hasRepairBelowLevel5(repair -> repair.cutoverEndPosition() > position
+                && (repair.undo() == userFilterUndo
+                        || cancellingUndos.contains(repair.undo())
+                        || !repair.revertedUndos().isEmpty()));
     }
 
     boolean hasRepairBelowLevel5(Predicate<Repair> predicate) {

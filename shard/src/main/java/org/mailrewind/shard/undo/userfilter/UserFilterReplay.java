@@ -175,9 +175,14 @@ public final class UserFilterReplay implements UserFilterPlan {
     public Verdict planFallback(DeliveryOutline delivery) {
         long emailId = delivery.getEmailId().value();
         if (!delivery.hasUnsentMail()) {
+            List<Fallback> fallbacks = fallbacksByEmail.get(emailId);
+            // Without a copy from the site filter this repeat delivers the email, so a further refusal must not.
+            if (fallbacks != null && fallbacks.getFirst().verdict().getTargetsCount() == 1) {
+                fallbacksByEmail.remove(emailId);
+            }
             // The entry is from below feature level 5, where this repeat applied even if the plan had no forward.
             return emailId <= plan.getStartPosition()
-                            || fallbacksByEmail.containsKey(emailId)
+                            || fallbacks != null
                             || scripts.hasRepairBelowLevel5(repair -> repair.cutoverEndPosition() > emailId)
                     ? delivery.getVerdict()
                     : Verdict.getDefaultInstance();
@@ -390,7 +395,7 @@ public final class UserFilterReplay implements UserFilterPlan {
 
     /**
      * A delivery from below feature level 5 has recorded no digest. So a reply gets one, which makes it other mail, only if the script
-     * that ran live gives another text. The result of a later undo from below that level must stand.
+     * that ran live gives another text. The result of a later undo from below that level that changed the script must stand.
      */
     private List<OutgoingAction> listLegacyActions(
             FilterChain.Result result, DeliveryOutline delivery, Verdict siteVerdict, Context context) {
@@ -399,7 +404,7 @@ public final class UserFilterReplay implements UserFilterPlan {
                 || (context.userFilterUndo() == 0
                         && !scripts.getDeliveryTimeline().differsFromLive())
                 || !getMailbox().getShard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
-                || scripts.hasRepairBelowLevel5(repair -> repair.cutoverEndPosition() > position)) {
+                || scripts.isChangedBelowLevel5(position, context.userFilterUndo())) {
             return result.listActions();
         }
         ScriptTable table = new ScriptTable(getMailbox());

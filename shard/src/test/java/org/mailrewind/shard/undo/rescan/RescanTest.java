@@ -130,6 +130,30 @@ class RescanTest {
     }
 
     @Test
+    void lateForwardKeepsAuthenticationFieldsAndFoldsLongLines() throws Exception {
+        shard.call(Requests.putScript("main", "redirect \"home@example.com\";", true)
+                        .build())
+                .join();
+        String storedFields = "ARC-Seal: i=1; d=list.test\r\nAuthentication-Results: list.test; spf=pass\r\n";
+        deliver(ANN, RECEIVED_FOR_ALIAS + storedFields, "invoice");
+        String longValue = " word".repeat(400);
+        addedFields = "{'arc-seal': 'i=2', 'Authentication-Results': 'rescan.test', 'X-Long': 'a" + longValue + "'}";
+        setRepair(createRescan(""));
+        commit();
+
+        try (TestRelay relay = new TestRelay();
+                var _ = shard.startOutbox(new RelayOptions(relay.getAddress(), Duration.ZERO, Duration.ofMillis(20)))) {
+            while (relay.acceptedMail.isEmpty()) {
+                Thread.sleep(5);
+            }
+            String forward = relay.acceptedMail.getFirst().data();
+            assertThat(forward).containsOnlyOnce(storedFields).doesNotContain("i=2", "rescan.test");
+            assertThat(forward.lines()).allMatch(line -> line.length() <= 998);
+            assertThat(forward.replace("\r\n ", " ")).contains("X-Long: a" + longValue + "\r\n");
+        }
+    }
+
+    @Test
     void equalEmailsShareAScanAndOthersDoNot() {
         deliver(ANN, RECEIVED_FOR_ALIAS, "same");
         deliver(BOB, RECEIVED_FOR_ALIAS, "same");
