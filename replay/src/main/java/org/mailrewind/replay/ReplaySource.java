@@ -28,6 +28,9 @@ public interface ReplaySource extends LiveMailboxView {
     /** Visits the live messages of the emails, in any order. */
     void visitMessages(Set<EmailId> emailIds, Consumer<Message> visitor);
 
+    /** Returns zero if the email is not stored. */
+    long countLiveMessages(EmailId id);
+
     /** Returns the live messages whose guard has the nonzero {@code familyId}. */
     List<Message> listGuardedMessages(long familyId);
 

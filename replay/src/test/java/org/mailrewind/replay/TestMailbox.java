@@ -325,6 +325,13 @@ final class TestMailbox implements ReplaySource, RepairFilter {
     }
 
     @Override
+    public long countLiveMessages(EmailId id) {
+        return state.listMessages().stream()
+                .filter(message -> message.emailId().equals(id))
+                .count();
+    }
+
+    @Override
     public List<Message> listGuardedMessages(long familyId) {
         return state.listMessages().stream()
                 .filter(message -> Guard.getFamilyId(message) == familyId)

@@ -1,5 +1,8 @@
 package org.mailrewind.replay.family;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -15,6 +18,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Verb;
@@ -34,8 +38,8 @@ import org.mailrewind.replay.plan.Planner.PlannedDelivery;
  * planned. Any other needs another read of the history, which {@link #finishPass} makes for all of them together.
  */
 public final class Families {
-    /** A verification replays this many families at a time, and keeps only those that differ. */
-    private static final int VERIFIED_BATCH_SIZE = 32_768;
+    /** A verification replays families with about this many messages at a time, and keeps only those that differ. */
+    private static final int VERIFIED_BATCH_MESSAGE_COUNT = 32_768;
 
     /** A cutover asks once for each changed message, so an unbounded family would take quadratic time. */
     private static final int MAX_LISTED_FAMILY_SIZE = 8;
@@ -303,17 +307,41 @@ public final class Families {
         emailIds.forEach(emailId -> context.links.lookUpFamily(emailId, source));
         context.links.takeNewCandidates();
         LongSet visitedIds = new LongOpenHashSet();
+        Long2IntMap removalCounts = plan.isVerification() ? countRemovals(source) : Long2IntMaps.EMPTY_MAP;
+        long batchMessageCount = 0;
         for (long emailId : emailIds) {
             if (visitedIds.add(emailId)) {
                 LongList familyIds = context.links.listLinkedEmails(emailId);
                 visitedIds.addAll(familyIds.subList(1, familyIds.size()));
                 requestReplay(familyIds, startsByEmail);
+                batchMessageCount += plan.isVerification() ? estimateMessageCount(familyIds, removalCounts, source) : 0;
             }
-            if (plan.isVerification() && requests.size() == VERIFIED_BATCH_SIZE) {
+            if (batchMessageCount >= VERIFIED_BATCH_MESSAGE_COUNT) {
                 replayRequests(source);
+                batchMessageCount = 0;
             }
         }
         replayRequests(source);
+    }
+
+    /** Returns the number of messages that the window's verbs have removed, by email id. */
+    private Long2IntMap countRemovals(ReplaySource source) {
+        Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
+        source.visitRecords(plan.getStartPosition(), outline -> {
+            switch (outline.getAction()) {
+                case EXPUNGE, PURGE, DELETE_FOLDER -> outline.visitEmailIds(emailId -> counts.addTo(emailId, 1));
+                default -> {}
+            }
+        });
+        return counts;
+    }
+
+    /** Estimates the most messages that the family with {@code emailIds} has had in the window. */
+    private static long estimateMessageCount(LongList emailIds, Long2IntMap removalCounts, ReplaySource source) {
+        return emailIds.longStream()
+                .map(emailId ->
+                        Math.max(1, source.countLiveMessages(new EmailId(emailId)) + removalCounts.get(emailId)))
+                .sum();
     }
 
     private boolean mayHaveRelatives(long emailId, @Nullable DeliveredMessage delivered, ReplaySource source) {

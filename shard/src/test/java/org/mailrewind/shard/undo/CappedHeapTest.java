@@ -52,7 +52,8 @@ class CappedHeapTest {
         DISTINCT_KEYWORDS,
         LONG_FOLDER_HISTORY,
         KEYWORDS_OF_SEVERAL_STORES,
-        OVERSIZED_CHANGE
+        OVERSIZED_CHANGE,
+        VERIFICATION_OF_MANY_COPIES
     }
 
     @ParameterizedTest
@@ -80,6 +81,7 @@ class CappedHeapTest {
                 case LONG_FOLDER_HISTORY -> undoLongFolderHistory(shard);
                 case KEYWORDS_OF_SEVERAL_STORES -> commitLargeChanges(shard);
                 case OVERSIZED_CHANGE -> checkReplayFails(cancelKeywordRemovals(shard, 1, 34), "bytes of keywords");
+                case VERIFICATION_OF_MANY_COPIES -> verifyManyCopies(shard);
             }
         }
     }
@@ -125,6 +127,26 @@ class CappedHeapTest {
         assertThat(undo.runStep(UndoStep.UNDO_STEP_REPLAY).getDone()).isTrue();
         assertThat(undo.runStep(UndoStep.UNDO_STEP_COMMIT).getTotals().getChanges())
                 .isEqualTo(1);
+    }
+
+    /** Few families have more messages together than a verification can hold. */
+    private static void verifyManyCopies(EmbeddedShard shard) {
+        IntStream.range(0, PAGE_SIZE)
+                .mapToObj(index -> shard.call(Requests.deliver("email " + index).build()))
+                .toList()
+                .forEach(CompletableFuture::join);
+        Selection.Builder emails = Requests.select(1, UidSet.ofRange(PAGE_SIZE + 1, 2 * PAGE_SIZE));
+        for (int index = 0; index < 300; index++) {
+            execute(shard, Requests.copy(emails, "Archive"));
+        }
+        UndoRunner undo = cancelOtherClient(shard);
+        undo.runStep(UndoStep.UNDO_STEP_REPLAY);
+        undo.runStep(UndoStep.UNDO_STEP_COMMIT);
+
+        UndoProgress verification = undo.runStep(UndoStep.UNDO_STEP_VERIFY);
+
+        assertThat(verification.getErrorsList()).isEmpty();
+        assertThat(verification.getTotals().getMailboxesChanged()).isZero();
     }
 
     /** Two million changes for a heap of 8 GiB, and proportionally fewer for a smaller one. */

@@ -138,6 +138,21 @@ class MailboxHorizonTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
+    @Test
+    void openUndoOfADomainHoldsALaterMailbox() throws InterruptedException {
+        directive.setScope(UndoScope.newBuilder().addDomains("example.org"));
+        replayUndo(createFilterRepair("keep;"));
+        shard.createMailbox("new@example.org", "", 0);
+        call(Requests.deliver("contract").setAddress("new@example.org"));
+        expireUntil(markTime());
+
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+
+        int messageCount = readMailbox(
+                "new@example.org", mailbox -> mailbox.listMessages("INBOX").size());
+        assertThat(messageCount).as("the restored email and its notice").isEqualTo(2);
+    }
+
     /** Each undo rewinds to before the end of the previous one. */
     @Test
     void seriesOfSmallUndosHoldsOnlyItsMailbox() throws InterruptedException {

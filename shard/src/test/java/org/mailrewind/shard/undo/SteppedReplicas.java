@@ -130,6 +130,7 @@ final class SteppedReplicas implements AutoCloseable {
     final class Replica implements ShardContext, ShardStateMachine.Listener {
         final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
         final Queue<Runnable> workerTasks = new ConcurrentLinkedQueue<>();
+        final MemoryBudget budget = new MemoryBudget(MemoryBudget.PROCESS.getCapacityBytes());
         final UndoResources resources;
         final ShardUndo engine;
 
@@ -153,7 +154,7 @@ final class SteppedReplicas implements AutoCloseable {
                     options,
                     new UndoResources.Threads(events::add, workerTasks::add, events::add),
                     new Pacer(options.workerCount(), () -> TimeUnit.MILLISECONDS.toNanos(elapsedMs)),
-                    MemoryBudget.PROCESS,
+                    budget,
                     registry);
             engine = new ShardUndo(this, resources, scanner);
             database = new Database(storage, directory);

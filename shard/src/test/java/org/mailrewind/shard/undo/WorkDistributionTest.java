@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +41,7 @@ import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.RecordGap;
 import org.mailrewind.shard.undo.SteppedReplicas.Replica;
+import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 
 /** An undo that moves every email to Junk, on three replicas whose leader changes and whose workers stall. */
@@ -163,6 +165,51 @@ class WorkDistributionTest {
         boolean hasFolded = earlier.read(view -> view.findMailbox(getId(0)).hasAppliedUndo(1));
         assertThat(hasFolded).isFalse();
         earlier.isLagging = false;
+        checkResult("Junk");
+    }
+
+    @Test
+    void pauseFreesAStageThatExceedsTheCache() throws IOException {
+        startGroup(0, 1, 40);
+        runStep(UNDO_STEP_REPLAY);
+        Replica leader = group.getLeader();
+        sendDirective(directive.setStep(UNDO_STEP_COMMIT).setSequence(directive.getSequence() + 1));
+        runRoundsUntil(() -> leader.read(view -> view.findMailbox(getId(0)).hasOpenStage()));
+        assertThat(leader.budget.getReservedBytes()).isPositive();
+
+        sendDirective(directive.setPaused(true).setSequence(directive.getSequence() + 1));
+        IntStream.range(0, 20).forEach(_ -> group.runRound());
+
+        assertThat(leader.budget.getReservedBytes()).isZero();
+        directive.setPaused(false);
+        runStep(UNDO_STEP_COMMIT);
+        checkResult("Junk");
+    }
+
+    @Test
+    void widerCommitFreesTheReplayOfAReservedMailbox() throws IOException {
+        startGroup(CACHE_BYTES, 1, 40);
+        group.replicas.forEach(replica -> replica.isUnreachable = true);
+        UndoDirective.Builder nested =
+                directive.clone().setUndo(2).clearRepair().setSequence(100);
+        nested.getScopeBuilder().addAddresses(addresses.getFirst());
+        sendDirective(nested.setStep(UNDO_STEP_REPLAY));
+        runRoundsUntil(
+                () -> group.getLeader().read(view -> UndoRows.readState(view, 2).getDone()));
+        runStep(UNDO_STEP_REPLAY);
+        Replica leader = group.getLeader();
+        long bothReplaysBytes = leader.resources.memory().getCachedBytes();
+
+        leader.isStalled = true;
+        sendDirective(directive.setStep(UNDO_STEP_COMMIT).setSequence(directive.getSequence() + 1));
+        sendDirective(nested.setStep(UNDO_STEP_COMMIT).setSequence(101).setPaused(true));
+        runRoundsUntil(() -> leader.read(view -> UndoRows.readState(view, 1).getReservedMailboxesCount() > 0));
+        leader.isStalled = false;
+        IntStream.range(0, 20).forEach(_ -> group.runRound());
+
+        assertThat(leader.resources.memory().getCachedBytes()).isLessThan(bothReplaysBytes);
+        sendDirective(nested.setSequence(102).setPaused(false));
+        runStep(UNDO_STEP_COMMIT);
         checkResult("Junk");
     }
 
@@ -433,6 +480,21 @@ class WorkDistributionTest {
     private void changeLeaderIf(boolean condition) {
         if (condition) {
             group.changeLeader();
+        }
+    }
+
+    private void sendDirective(UndoDirective.Builder sent) {
+        var _ = group.getLeader()
+                .engine
+                .handle(ControlRequest.newBuilder().setDirectUndo(sent).build());
+    }
+
+    private void runRoundsUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            assertThat(Thread.interrupted())
+                    .as("the test's timeout has expired")
+                    .isFalse();
+            group.runRound();
         }
     }
 

@@ -158,6 +158,13 @@ final class LiveMailboxAdapter implements ReplaySource {
     }
 
     @Override
+    public long countLiveMessages(EmailId id) {
+        workListener.accept(ROW_WORK_BYTES);
+        StoredEmail email = mailbox.getEmails().find(id);
+        return email == null ? 0 : email.usage().messageCount();
+    }
+
+    @Override
     public List<Message> listGuardedMessages(long familyId) {
         return mailbox.listFamilyMessageIds(familyId).stream()
                 .map(id -> Objects.requireNonNull(mailbox.getMessage(id)))

@@ -24,6 +24,7 @@ public final class ReplayCache {
     private final Set<MailboxId> longRunningIds = new HashSet<>();
     private final Set<MailboxId> finishedIds = new HashSet<>();
     private boolean isLeading;
+    private boolean isPaused;
     private volatile boolean closed;
 
     public ReplayCache(ResolvedRepair repair) {
@@ -44,12 +45,25 @@ public final class ReplayCache {
     synchronized void setLeading(boolean leading) {
         isLeading = leading;
         if (!leading) {
-            List.copyOf(entries.keySet()).stream().map(this::take).forEach(work -> {
-                if (work != null) {
-                    put(work);
-                }
-            });
+            evictExcessEntries();
         }
+    }
+
+    /** A paused step keeps no entries beyond the size limit either, because other undos would wait for their memory. */
+    synchronized void setPaused(boolean paused) {
+        boolean startsPause = paused && !isPaused;
+        isPaused = paused;
+        if (startsPause) {
+            evictExcessEntries();
+        }
+    }
+
+    private void evictExcessEntries() {
+        List.copyOf(entries.keySet()).stream().map(this::take).forEach(work -> {
+            if (work != null) {
+                put(work);
+            }
+        });
     }
 
     /** Returns false if another task is processing the mailbox. Otherwise call {@link #unlock} afterwards. */
@@ -70,7 +84,7 @@ public final class ReplayCache {
         work.lease.leaveCache();
         if (closed
                 || finishedIds.contains(work.replayer.getId())
-                || !(work.lease.tryEnterCache() || isLeading)
+                || !(work.lease.tryEnterCache() || (isLeading && !isPaused))
                 || entries.putIfAbsent(work.replayer.getId(), work) != null) {
             work.close();
         }

@@ -71,6 +71,7 @@ public final class StepSessions {
             cache = new ReplayCache(state.getRepair());
             cache.setLeading(isLeading);
         }
+        cache.setPaused(state.getPaused());
         StepSession session = new StepSession(shard, resources, state, view, cache);
         sessionsBySlot.put(state.getSlot(), session);
         return session;
@@ -100,6 +101,7 @@ public final class StepSessions {
     private void adoptState(StepSession session, UndoState state) {
         if (session.isRunningIn(state)) {
             session.getWorker().setSkippedIds(UndoRows.listSkippedIds(state));
+            session.getCache().setPaused(state.getPaused());
         } else if (session.getCache().isUsableIn(state)) {
             session.stop();
         } else {

@@ -252,8 +252,11 @@ public final class StepWorker {
                 mailboxCount++;
                 return FINISHED;
             }
-            if (NestedCommits.isReserved(latestState, mailbox.getId())
-                    || (mode == Mode.FOLLOWER && mailbox.hasOverlay())) {
+            if (NestedCommits.isReserved(latestState, mailbox.getId())) {
+                // The work is discarded, because the nested commit can be waiting for its memory.
+                return DEFERRED;
+            }
+            if (mode == Mode.FOLLOWER && mailbox.hasOverlay()) {
                 return returnWork(DEFERRED);
             }
             if (mailbox.hasOpenStage()
