@@ -16,4 +16,7 @@ the mailbox's scripts, replaced the script, or was a revert. At first any undo b
 No Java test can, because this release builds no cutover below level 5. Comparing with the queued entry's text
 was rejected: the text goes when the entry is sent, so a later plan would differ. The test's cases at level 4 failed without it.
 
+**Open.** Such a reply is still sent, as the script's scenario `cancelled-reply` shows. [Comparing its text too](../patches/delivery-ignore-undos-of-0.4.0.patch) made that pass,
+but changed the result of the committed undo: in `cancelled-rejection`, `undo verify` of the undo by 0.4.0 then failed.
+
 **Test.** `UserFilterUndoTest.cancellationWithdrawsRepliesWithAnotherText`

@@ -20,6 +20,9 @@ Entries of 0.4.0 have no fallback. A refusal derives it from the recorded delive
 since, the recorded ones may be those of the fault. Such an entry still logs the ordinary repeat. A plan skips it if the delivery has no forward, unless an undo of
 0.4.0 has committed since, whose result must stand.
 
+**Open.** `history/outbox_entry_outlasts_undo_of_earlier_release --scenario flags` shows the missing flags. [Using the recorded flags anyway](../patches/delivery-ignore-undos-of-0.4.0.patch)
+did not fix it, because only the repair has them, and in `faulty-flags` it brought back a keyword that the repair had removed. The right flags need a plan, which the apply thread cannot run.
+
 **Two forwards of 0.4.0**, a tester's lead. The first was refused before the upgrade, and the user deleted the email from INBOX. A later undo gave the second entry a fallback, because the plan
 did not count the ordinary repeat as one, and its refusal returned the email. The plan now does. The last case of `secondRefusalAfterAnUndoReturnsNoDeletedEmail` failed without that.
 
