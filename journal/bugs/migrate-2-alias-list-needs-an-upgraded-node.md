@@ -1,0 +1,9 @@
+# migrate-2: `alias list` fails while every storage node runs 0.4.0
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** this release's `alias list` retries until its timeout, and exits with 1. The upgrade guide says that only of the
+  commands and options that 0.5.0 adds.
+- **Cause:** `AliasCommands` now calls `GET /aliases`, which 0.4.0 lacks, and does not fall back to `GET /mailboxes`.
+- **Test:** `history/migrate_alias_list_fails_before_upgrade.py`.
+
+Open.
