@@ -36,6 +36,7 @@ FAULT_KINDS = ("kill", "pause", "power_one", "power_all", "resume", "full_one", 
 FAULTY_FILTER = ('require "fileinto"; if header :is "X-Class" "discarded" { discard; } '
                  'elsif header :is "X-Class" "junked" { fileinto "Junk"; }')
 INTRUDER_ADDRESS = "127.0.0.2"
+GAP_OMISSION_PATTERN = re.compile(r"shards \{([\d, ]+)\} were recovered or restored at [^;]+; repair those with a new undo")
 BULK_EMAIL_COUNT, BULK_DOUBLING_COUNT = 40, 6
 
 
@@ -56,6 +57,14 @@ class Run:
         self.fault_lock = threading.Lock()
         self.clients: list[MailboxClient] = []
         self.request_count = 0
+        self.is_filter_faulty = False
+        self.undo_intervals: list[tuple[float, float]] = []
+        self.lossy_recoveries: list[tuple[float, float, set[str]]] = []
+
+    def had_lossy_recovery(self, undo_index: int, shard: int) -> bool:
+        """Returns whether that undo may have been open at a lossy gap of `shard`. It then forwards no earlier mail, and can report an omission."""
+        undo_start, undo_end = self.undo_intervals[undo_index]
+        return any(start < undo_end and undo_start < end and str(shard) in groups for start, end, groups in self.lossy_recoveries)
 
     def record_event(self, **event: object) -> None:
         self.request_count += 1
@@ -83,6 +92,7 @@ class MailboxClient:
         self.email_ids: dict[str, str] = {}
         self.subjects_by_uid: dict[tuple, str] = {}
         self.forwarded: set[str] = set()
+        self.undo_indexes_by_late_forward: dict[str, int] = {}
         self.junk_view: tuple[int, dict[int, str]] = (0, {})
         self.sessions: dict = {}
         self.smtp = None
@@ -147,6 +157,7 @@ class MailboxClient:
                 raise ConnectionError(reply)
             return reply
 
+        was_filter_faulty, undo_index = self.run.is_filter_faulty, len(self.run.undo_intervals)
         if match := re.search(r"\bM[0-9a-f]+(_[0-9a-f]+)?\b", self.repeat_until_done(send_email)):
             self.email_ids[subject] = match[0]
         self.contents[subject] = content
@@ -154,6 +165,8 @@ class MailboxClient:
             self.expected[subject] = (self.rule_folder if rule == "file" else "INBOX", set())
         if rule == "forward":
             self.forwarded.add(subject)
+            if was_filter_faulty and email_class in ("discarded", "junked"):
+                self.undo_indexes_by_late_forward[subject] = undo_index
 
     def activate_script(self, source: str, name: str, source_address: str | None = None) -> None:
         def send_commands() -> None:
@@ -389,7 +402,9 @@ def inject_fault(run: Run, kind: str, generator: random.Random) -> None:
         run.is_quiet.clear()
         wait_until_listening(cluster, *lost_nodes)
         time.sleep(3)
-        force_recovery(cluster)
+        start_time = time.monotonic()
+        groups = {str(group["group"]) for group in force_recovery(cluster)["groups"] if group["lossy"]}
+        run.lossy_recoveries.append((start_time, time.monotonic(), groups))
     time.sleep(1)
     try:
         cluster.wait_until_healthy(120)
@@ -412,17 +427,22 @@ def inject_faults(run: Run) -> None:
 
 def run_round(run: Run, number: int) -> None:
     cluster = run.cluster
+    shortened_shards: set[int] = set()
 
     def run_step(step: str, **body: object) -> dict:
         cluster.call_api("POST", f"/undo/{step}?id={undo_id}", body)
         status = cluster.wait_for_undo(undo_id)
         log_progress(f"{undo_id} {step}: {status['state']}, {status['changes']} changes, error {status['error']}")
+        if status["error"] == status["omission"] and (match := GAP_OMISSION_PATTERN.fullmatch(status["error"] or "")):
+            shortened_shards.update(map(int, match[1].split(", ")))
+            status["error"] = None
         if status["error"] or (status["verification"] or {}).get("state") == "failed":
             run.report_violation(f"P7 {step}: {status['error']} {status['verification']} {status['failed_mailboxes']}")
         return status
 
     cluster.call_api("POST", "/snapshots", {"name": f"round{number}"})
     cluster.set_filter(FAULTY_FILTER)
+    run.is_filter_faulty = True
     run.clients[0].activate_script(build_script(run.clients[0].rule_folder, True), "intruder", INTRUDER_ADDRESS)
     run.clients[-1].move_bulk_mail()
     run.is_intruding.set()
@@ -431,7 +451,9 @@ def run_round(run: Run, number: int) -> None:
     run.is_intruding.clear()
     run.wait_for_clients()
     cluster.set_filter(f"keep; # {number}")
+    run.is_filter_faulty = False
     import_ids = [client.import_ids.pop() for client in run.clients for _ in list(client.import_ids)]
+    start_time = time.monotonic()
     undo_id = cluster.call_api("POST", "/undo/rewind", {"to": f"snapshot:round{number}"})["id"]
     cluster.wait_for_undo(undo_id)
     revision = run_step("repair", filter="keep;", cancel_clients=[INTRUDER_ADDRESS], cancel_operations=import_ids)["repair_revision"]
@@ -439,10 +461,13 @@ def run_round(run: Run, number: int) -> None:
     for body in ({"stage": {"percent": 30}}, {"stage": {"percent": 70}}, {}):
         time.sleep(3)
         run_step("commit", repair_revision=revision, **body)
+    run.undo_intervals.append((start_time, time.monotonic()))
     run_step("verify")
     time.sleep(3)
     run.is_loading.clear()
     with run.fault_lock:
+        if unexpected_shards := [shard for shard in shortened_shards if not run.had_lossy_recovery(number - 1, shard)]:
+            run.report_violation(f"P7 {undo_id} reports an omission on the shards {unexpected_shards}, which had no lossy recovery")
         run.wait_for_clients()
         for client in run.clients:
             wait_until(lambda: check_if_available(client, cluster, f"round {number}"), 60, "a complete read")
@@ -465,7 +490,12 @@ def check_forwards(run: Run) -> None:
     for _, content, time_seconds in run.relay.accepted:
         forwards[re.search(rb"^Subject: (\S+)", content, re.M)[1].decode()].append((content, time_seconds))
     for client in run.clients:
+        shard = run.cluster.call_api("GET", f"/mailboxes/{client.address}")["shard"]
         for subject in client.forwarded:
+            undo_index = client.undo_indexes_by_late_forward.get(subject)
+            if not forwards[subject] and undo_index is not None and run.had_lossy_recovery(undo_index, shard):
+                log_progress(f"{subject} has no late forward, because its undo was open at a lossy gap")
+                continue
             if not forwards[subject] or not all(content.endswith(client.contents[subject]) for content, _ in forwards[subject]):
                 run.report_violation(f"USR-3 {subject} was forwarded {len(forwards[subject])} times, or with other bytes")
     repeats = {subject: [time.strftime("%H:%M:%S", time.localtime(t)) for _, t in items] for subject, items in forwards.items() if len(items) > 1}
