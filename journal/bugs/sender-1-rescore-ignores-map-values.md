@@ -8,4 +8,4 @@ unless the sample includes it.
 **Fix.** The digest also covers rspamd's cached copy of the map, which includes maps that a Lua callback parses. If that copy is missing or has an unknown format, every email is scanned.
 
 **Tests.** Only `history/sender_rescore_ignores_values_of_downloaded_map`. At first rspamd cached the map outside the script's directory, so every email was scanned. The script now sets
-`maps_cache_dir`, and checks that an unchanged map is rescored. By hand, a changed value changed the digest, and an unchanged map kept it.
+`maps_cache_dir`, and checks that an unchanged map is rescored. It fails if the digest omits the copy. By hand, a changed value changed the digest, and an unchanged map kept it.
