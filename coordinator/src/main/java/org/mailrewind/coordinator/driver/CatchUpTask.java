@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
@@ -134,6 +135,7 @@ final class CatchUpTask implements ShardTask {
         // The undo's own task may not send a directive again that the shard has not accepted.
         boolean isDeferred = progress.getAwaitedUndo() != 0 && progress.getSequence() == 0;
         if (isDeferred || (isAwaited && !progress.getDone() && !progress.getBlocked())) {
+            moveStepsToFront(remaining, progress.getAwaitedUndo());
             if (hasNewDirective(
                     progress.getAwaitedUndo() != 0
                             ? progress.getAwaitedUndo()
@@ -147,6 +149,14 @@ final class CatchUpTask implements ShardTask {
             skipFailedMailboxes(remaining, step.directive(), progress);
         }
         return Next.CONTINUE;
+    }
+
+    /** The shard's report does not tell which commit is running, and only the steps of the awaited undo can end its pause. */
+    private static void moveStepsToFront(Deque<LostDirectives.Step> remaining, long undoId) {
+        Predicate<LostDirectives.Step> isOfUndo = step -> step.directive().getUndo() == undoId;
+        List<LostDirectives.Step> moved = remaining.stream().filter(isOfUndo).toList();
+        remaining.removeIf(isOfUndo);
+        moved.reversed().forEach(remaining::addFirst);
     }
 
     /** Until the catch-up ends, the shard gets an operator's resume or skip of {@code undoId} only through a new list of steps. */

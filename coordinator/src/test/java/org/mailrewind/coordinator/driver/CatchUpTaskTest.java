@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,25 @@ class CatchUpTaskTest {
         assertThat(task.createRequest(0).getDirectUndo().getUndo()).isEqualTo(2);
         assertThat(task.createRequest(0).getDirectUndo().getPrecedingUndosList())
                 .isEmpty();
+    }
+
+    @Test
+    void stepsOfTheAwaitedUndoGoFirst() {
+        reportProgress(UndoProgress.newBuilder().setDone(true));
+        reportLostUndos();
+        reportProgress(UndoProgress.newBuilder().setDone(true));
+
+        reportProgress(UndoProgress.newBuilder().setAwaitedUndo(2));
+
+        assertThat(Stream.generate(this::finishNextStep).limit(3).toList())
+                .containsExactly("2 UNDO_STEP_REPLAY", "2 UNDO_STEP_COMMIT", "1 UNDO_STEP_COMMIT");
+    }
+
+    /** Returns the undo and the step of the finished directive. */
+    private String finishNextStep() {
+        UndoDirective directive = task.createRequest(0).getDirectUndo();
+        reportProgress(UndoProgress.newBuilder().setDone(true));
+        return directive.getUndo() + " " + directive.getStep();
     }
 
     private void reportLostUndos() {
