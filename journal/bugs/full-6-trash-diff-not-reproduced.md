@@ -26,3 +26,7 @@ After an upgrade from 0.1.0 or 0.2.0, a repair put an email into INBOX, and a co
 One documented rule gives that difference: no verb of 0.1.0 is an opening, because its log does not say whether the session had just fetched the body. In the model,
 `deliver Junk; open Junk; move Junk Trash; repair INBOX` ends in Trash, and in INBOX with `add Junk \Seen` in place of the opening. Taking every single `\Seen` for an opening
 [lost unread mail](H1-L2-unread-mail-counts-as-opened.md). Whether this was the case that was seen is not known.
+
+`history/repair_returns_mail_opened_before_upgrade` shows that history on a real upgrade from 0.1.0. **No fix exists.** Let one session download the body, and then the same or another
+session at that address add `\Seen` and move the message. Only the first is an opening, but 0.1.0 logs no session, so both give the same `Fetch`, `SetFlags` and `Move`.
+The second must return the email (invariant 1), so the first does too.

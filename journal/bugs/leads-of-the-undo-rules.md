@@ -9,6 +9,7 @@
 | `permitsDeletion` does not skip a repeated `\Deleted`. | The manual was incomplete. The message has the flag already, and if an undo takes that away, the forwarded write starts a guard. | |
 | `RENAME` can give a name a lower UIDVALIDITY. | Tried and undone. Raising it when the name had a higher one broke `UID_VALIDITY_IS_CONSTANT` at seed -19: a folder keeps its value across a rename, also for sessions that have it selected. It would also stop mbsync when a user renames a folder back over a newer one. The value still differs from the name's last, so clients discard their cache. | |
 | `VANISHED (EARLIER)` spans UIDs that never existed. | Not changed. Nothing records which UIDs a stage, an import or a recovery skipped, and no client can have cached one. | |
+| Cancelling a hijacker deactivates a script that the user has since saved. | Tried and undone. The hijacker had activated it, and a rule editor saves all of a script's rules. With the edit kept active, the hijacker's forward kept one queued email and took the next. The user's version stays stored, and the guide now says so. | `UserFilterUndoTest.cancellationDeactivatesAHijackersScriptThatTheUserHasSaved` |
 
 | Check | Now |
 | --- | --- |

@@ -20,7 +20,9 @@ write of that kind, other than an opening, reads only its messages. Replay appli
 At first a forwarded `STORE` still read the family. With 262,144 copies, `history/body_fetch_fails_during_cutover.one-family` then had 114 failed reads and a commit of 325 s. With that write
 included, it had none and 166 s. Each is one run on a saturated machine.
 
-**What remains.** Replay still copies the family's array of references for each such verb. A cancelled verb, a `COPY` or forwarded deletion in a guarded family,
+**Cancelled flag writes** take the local path too, without an effect. With 262,144 copies, 400 of them added 78 s to a replay, and now under 1 s (one run each, on a saturated machine).
+
+**What remains.** Replay still copies the family's array of references for each such verb. Any other cancelled verb (400 moves add 111 s: scenario `cancelled-move`), a `COPY` or forwarded deletion in a guarded family,
 and the one verb that ends its guard still visit every message.
 
 **Tests.** `LargeFamilyTest`, `MessageGroupsTest`; both property tests run every such verb through the new path. `history/large_family_slows_replay.py`,

@@ -9,8 +9,7 @@ The email has the flags from before the intruder's `MOVE`. If the owner had move
 
 **Fix.** The entry also ends when a `Cutover` returns the message to a kept state, or the owner's verb leaves it kept in the entry's folder. Until then it follows the owner's flag changes, except `\Deleted`.
 
-**Limits,** by reading. If the undo that returned the message is reverted, and one undo then cancels both the intruder and the first import, the message stays where the intruder put it.
-An entry still follows no `RENAME`, so a message whose folder was renamed while it was displaced returns to the old name, or to INBOX.
+That fix had limits, and [another](timeline-2-4-reader-1-2-confirmed-imports.md) has replaced it.
 
 **Test.** `FamilyLinksTest.confirmedEmailKeepsFlagsSetAfterACancelledMove` and `confirmedEmailStaysOutOfAFolderThatTheUserEmptiedAfterAnUndo`; `history/timeline_cancelled_import_drops_owners_flags`.
 

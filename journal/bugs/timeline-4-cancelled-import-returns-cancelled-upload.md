@@ -9,7 +9,7 @@ and the first import is cancelled. The email is then in both INBOX and Junk.
 
 **Fix.** Replay remembers the messages that rule 5 supplies for a `Fetch` while an email is revoked. The confirmation removes those that have its email's bytes, are still in Junk without flags, and no longer exist live.
 
-**Limit,** by reading. If one undo cancels both the intruder and the first import, the upload still exists live at the confirmation, and stays in Junk.
+That fix had a limit, and [another](timeline-2-4-reader-1-2-confirmed-imports.md) has replaced it.
 
 **Test.** `FamilyLinksTest.cancelledUploadOfAConfirmedEmailStaysRemoved`; `history/timeline_cancelled_import_returns_cancelled_upload`.
 

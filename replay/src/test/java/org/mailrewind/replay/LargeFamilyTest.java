@@ -2,13 +2,18 @@ package org.mailrewind.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.ClientNetworks;
 import org.mailrewind.model.Guard;
 import org.mailrewind.model.MailboxState;
 import org.mailrewind.model.MessageId;
@@ -45,6 +50,40 @@ class LargeFamilyTest extends ReplayScenario {
 
         assertThat(replay.takeTouchedIds()).containsExactly(id.value());
         assertThat(replay.computeDiff(mailbox)).isEqualTo(mailbox.computeDiff(mailbox.createFilterRepair(0, "INBOX")));
+    }
+
+    /** Each visit of the family allocates an array of its messages. */
+    @Test
+    void cancelledFlagWriteDoesNotVisitItsFamily() {
+        int messageCount = 16_384;
+        int writeCount = 200;
+        mailbox.deliver("Junk");
+        for (int count = 1; count < messageCount; count *= 2) {
+            mailbox.log(TestVerbs.copyTo("Junk"), listJunkIds(count));
+        }
+        MessageId[] ids = listJunkIds(writeCount);
+        HistoryRecord move = mailbox.log(TestVerbs.moveTo("Sent"), ids[0]);
+        Repair repair = new Repair(
+                1,
+                0,
+                Repair.OPEN,
+                null,
+                Set.of(),
+                ClientNetworks.parse(List.of(ClientAddresses.format(move.getClientAddress()))),
+                new PositionRange(move.getPosition() - 1, Repair.OPEN),
+                Set.of());
+        MailboxReplay replay = mailbox.replay(repair);
+        for (MessageId id : ids) {
+            mailbox.log(TestVerbs.addFlags("label"), id);
+        }
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        mailbox.catchUp(replay);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+                .isLessThan((long) writeCount * messageCount * Integer.BYTES);
+        assertThat(replay.computeDiff(mailbox).getChangesCount()).isEqualTo(writeCount);
     }
 
     /** The family is large enough to be counted in groups. */

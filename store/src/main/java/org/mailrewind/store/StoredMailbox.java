@@ -131,8 +131,18 @@ public sealed class StoredMailbox permits MailboxWriter {
      * would outlast the import's cancellation.
      */
     public boolean isImportCancellable(EmailId id) {
+        HistoryRecord append = findRetainedAppend(id);
+        return append != null && append.getOperationId() != 0;
+    }
+
+    /** Returns whether an import or a client appended the email within the retained history. */
+    public boolean hasRetainedAppend(EmailId id) {
+        return findRetainedAppend(id) != null;
+    }
+
+    private @Nullable HistoryRecord findRetainedAppend(EmailId id) {
         HistoryRecord creation = id.value() > getHorizon().position() ? history.findOutline(id.value()) : null;
-        return creation != null && creation.getVerb().hasAppend() && creation.getOperationId() != 0;
+        return creation != null && creation.getVerb().hasAppend() ? creation : null;
     }
 
     public HistoryTable getHistory() {

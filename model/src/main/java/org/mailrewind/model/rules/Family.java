@@ -241,6 +241,13 @@ public final class Family {
         }
     }
 
+    /** Keeps the guard. {@code replacements} must ascend by id. */
+    void replaceMessages(List<Message> replacements) {
+        messages = replacements.toArray(Message[]::new);
+        messageCount = messages.length;
+        rebuildGroups();
+    }
+
     public @Nullable Guard getGuard() {
         return guard;
     }

@@ -2,22 +2,43 @@ package org.mailrewind.model.rules;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
-import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.Guard;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.FlagSet;
-import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
 
 /** One family on the timeline being computed. It applies the rules in their order; the package's other classes hold the rules. */
 public final class FamilyTimeline {
+    /** The context of {@link #unrevokedTimeline}, whose events are not those of the replay. */
+    private record UnreportedContext(RuleContext context) implements RuleContext {
+        @Override
+        public boolean hasFolder(String name) {
+            return context.hasFolder(name);
+        }
+
+        @Override
+        public long getContentId(EmailId emailId) {
+            return context.getContentId(emailId);
+        }
+
+        @Override
+        public void reportEvent(MessageId id, Event event) {}
+
+        @Override
+        public FlagSet internFlags(FlagSet flags) {
+            return context.internFlags(flags);
+        }
+    }
+
     final Family family;
 
     /** What rule 9 returns if the family has no message. */
@@ -37,11 +58,11 @@ public final class FamilyTimeline {
     /** Rule 13's emails, or null without any. */
     private @Nullable Set<EmailId> revokedIds;
 
-    /** The kept messages of revoked emails as they were live before a cancelled verb took them from their folder, or null without any. */
-    private @Nullable Family displacedMessages;
+    /** The timeline on which the imports of {@link #revokedIds} apply, or null without any. A confirmation adopts its state. */
+    private @Nullable FamilyTimeline unrevokedTimeline;
 
-    /** The messages that rule 5 supplied for a Fetch while an email was revoked, or null without any. */
-    private @Nullable Set<MessageId> fetchedIds;
+    /** The emails that clients have appended while an email was revoked, or null without any. */
+    private @Nullable Set<EmailId> uploadedIds;
 
     /** Takes ownership of {@code family}. */
     FamilyTimeline(Family family) {
@@ -63,101 +84,108 @@ public final class FamilyTimeline {
     public void revokeEmail(EmailId id) {
         if (revokedIds == null) {
             revokedIds = new HashSet<>(2);
+            unrevokedTimeline = createCopy();
         }
         revokedIds.add(id);
     }
 
-    /** Rule 13: a later import that is in force has found the email, so it gets its messages of {@code live} back, less the cancelled moves and deletions. */
-    public void confirmImport(EmailId id, Family live, RuleContext context) {
-        if (revokedIds != null && revokedIds.remove(id)) {
-            restoreMessages(id, live, context);
-            removeFetchedDuplicates(id, live, context);
-            if (displacedMessages != null) {
-                restoreMessages(id, displacedMessages, context);
-                Guards.startIfDifferent(family, new Family(), live, live);
-            }
+    /** Must be called for each email that a client appends. */
+    public void recordUpload(EmailId id) {
+        if (revokedIds != null) {
+            uploadedIds = uploadedIds != null ? uploadedIds : new HashSet<>(2);
+            uploadedIds.add(id);
         }
     }
 
-    /** Removes the unchanged messages that rule 5 supplied only because the bytes of {@code id} were revoked, unless {@code live} has them. */
-    private void removeFetchedDuplicates(EmailId id, Family live, RuleContext context) {
-        if (fetchedIds == null) {
+    /**
+     * Rule 13: a later import that is in force has found the email, so it gets the messages that it has without the revocation.
+     * A client's upload stands for the revoked emails with its bytes.
+     */
+    public void confirmImport(EmailId id, RuleContext context) {
+        boolean isUpload = uploadedIds != null && uploadedIds.contains(id);
+        if (revokedIds == null
+                || !(isUpload
+                        ? revokedIds.removeIf(other -> context.getContentId(other) == context.getContentId(id))
+                        : revokedIds.remove(id))) {
             return;
         }
-        for (MessageId fetchedId : fetchedIds) {
-            Message message = family.findMessage(fetchedId);
-            if (message != null
-                    && !live.hasMessage(fetchedId)
-                    && message.folder().equals(FolderNames.JUNK)
-                    && Flags.isEmpty(message.flags())
-                    && context.getContentId(message.emailId()) == context.getContentId(id)) {
-                family.removeMessage(fetchedId);
+        List<Message> ownMessages = family.listMessages();
+        copyState(Objects.requireNonNull(unrevokedTimeline));
+        if (revokedIds.isEmpty()) {
+            revokedIds = null;
+            unrevokedTimeline = null;
+        } else {
+            removeRevokedMessages();
+            // A message of an email that is still revoked may have replaced one of these.
+            family.putMessages(ownMessages.stream()
+                    .filter(message -> !family.hasMessage(message.id()))
+                    .toList());
+        }
+        replaceMissingFolders(context);
+    }
+
+    /** Returns a copy without revoked emails. */
+    private FamilyTimeline createCopy() {
+        FamilyTimeline copy = new FamilyTimeline(new Family());
+        copy.copyState(this);
+        return copy;
+    }
+
+    private void copyState(FamilyTimeline source) {
+        family.replaceMessages(source.family.listMessages());
+        family.setGuard(source.family.getGuard());
+        lastRemoved = source.lastRemoved;
+        savedImages = source.savedImages == null ? null : source.savedImages.createCopy();
+        removedImageIds = source.removedImageIds == null ? null : new HashSet<>(source.removedImageIds);
+        limits = source.limits;
+    }
+
+    private void removeRevokedMessages() {
+        family.replaceMessages(listMessages(family, false));
+        if (savedImages != null) {
+            savedImages.replaceMessages(listMessages(savedImages, false));
+        }
+        if (lastRemoved != null && isRevoked(lastRemoved.emailId())) {
+            lastRemoved = null;
+        }
+    }
+
+    /** Moves to INBOX whatever is in a folder that only a cancelled import has created. */
+    private void replaceMissingFolders(RuleContext context) {
+        Set<String> folders = new HashSet<>();
+        visitFolders(folders::add);
+        folders.removeIf(context::hasFolder);
+        for (String folder : folders) {
+            family.renameFolder(folder, FolderNames.INBOX);
+            if (savedImages != null) {
+                savedImages.renameFolder(folder, FolderNames.INBOX);
             }
         }
     }
 
-    /** Adds to {@link #fetchedIds} those of {@code missingIds} that the family now has. */
-    private void trackFetchedMessages(List<MessageId> missingIds) {
-        for (MessageId id : missingIds) {
-            if (family.hasMessage(id)) {
-                fetchedIds = fetchedIds != null ? fetchedIds : new HashSet<>(2);
-                fetchedIds.add(id);
-            }
-        }
+    /** Returns the messages of {@code source} whose emails are revoked, or with {@code areRevoked} false the others. */
+    private List<Message> listMessages(Family source, boolean areRevoked) {
+        return source.listMessages().stream()
+                .filter(message -> isRevoked(message.emailId()) == areRevoked)
+                .toList();
     }
 
-    private void restoreMessages(EmailId id, Family source, RuleContext context) {
-        for (Message message : source.listMessages()) {
-            if (message.emailId().equals(id)) {
-                family.putMessage(
-                        context.hasFolder(message.folder()) ? message : message.withFolder(FolderNames.INBOX));
-            }
-        }
+    private Set<EmailId> collectRevokedIds(Family source) {
+        return listMessages(source, true).stream().map(Message::emailId).collect(Collectors.toSet());
     }
 
-    /** Follows what a record does live to the messages of revoked emails, which this timeline lacks. */
-    private void trackDisplacedMessages(FamilyVerb verb, boolean isCancelled, Family before, Family after) {
-        if (displacedMessages != null && verb.verb().hasCutover()) {
-            for (Message image : List.copyOf(displacedMessages.listMessages())) {
-                // Once a Cutover has returned the message, its live state is current and the image is stale.
-                String folder = after.findKeptFolder(image.id());
-                if (folder != null && !folder.equals(before.findKeptFolder(image.id()))) {
-                    displacedMessages.removeMessage(image.id());
-                }
+    /**
+     * Restarts {@link #unrevokedTimeline} from {@code live} if a Cutover has left the two with different revoked emails, as the
+     * cancellation of their import and its revert do.
+     */
+    private void restartUnrevokedTimeline(Family live) {
+        if (unrevokedTimeline != null
+                && !collectRevokedIds(unrevokedTimeline.family).equals(collectRevokedIds(live))) {
+            unrevokedTimeline = createCopy();
+            unrevokedTimeline.family.putMessages(listMessages(live, true));
+            if (family.getGuard() == null) {
+                unrevokedTimeline.family.setGuard(live.getGuard());
             }
-        }
-        for (FamilyVerb.Operand operand : verb.operands()) {
-            Message message = before.findMessage(operand.id());
-            if (message == null || !isRevoked(message.emailId())) {
-                continue;
-            }
-            if (!isCancelled) {
-                if (displacedMessages != null) {
-                    updateDisplacedImage(displacedMessages, message.id(), verb.verb(), after);
-                }
-            } else if (message.isKept() && !message.folder().equals(after.findKeptFolder(message.id()))) {
-                displacedMessages = displacedMessages != null ? displacedMessages : new Family();
-                if (!displacedMessages.hasMessage(message.id())) {
-                    displacedMessages.putMessage(message);
-                }
-            }
-        }
-    }
-
-    /** Applies the uncancelled {@code verb} to the image of {@code id}, if {@code images} has one. An image never gains \Deleted. */
-    private static void updateDisplacedImage(Family images, MessageId id, Verb verb, Family liveAfter) {
-        Message image = images.findMessage(id);
-        if (image == null) {
-            return;
-        }
-        if (verb.hasMove() || image.folder().equals(liveAfter.findKeptFolder(id))) {
-            images.removeMessage(id);
-        } else if (verb.hasSetFlags()) {
-            SetFlags setFlags = verb.getSetFlags();
-            FlagSet flags = Flags.apply(image.flags(), setFlags.getOperation(), setFlags.getFlags());
-            images.putMessage(image.withFlags(Flags.remove(flags, Flags.of(Flags.DELETED))));
-        } else if (verb.hasConfirmSeen()) {
-            images.putMessage(image.withFlags(Flags.add(image.flags(), Flags.of(Flags.SEEN))));
         }
     }
 
@@ -180,8 +208,11 @@ public final class FamilyTimeline {
         }
     }
 
-    /** Visits the folders and homes of {@link #visitRetainedMessages}, and the home of the guard. */
+    /** Visits the folders and homes of {@link #visitRetainedMessages} and of revoked messages, and the home of the guard. */
     public void visitFolders(Consumer<String> visitor) {
+        if (unrevokedTimeline != null) {
+            unrevokedTimeline.visitFolders(visitor);
+        }
         family.visitFolders(visitor);
         if (savedImages != null) {
             savedImages.visitFolders(visitor);
@@ -218,8 +249,15 @@ public final class FamilyTimeline {
             Family after,
             RuleContext context) {
         Verb action = verb.verb();
-        if (revokedIds != null) {
-            trackDisplacedMessages(verb, isCancelled, before, after);
+        if (unrevokedTimeline != null) {
+            boolean isRevokedImport = action.hasAppend() && isRevoked(new EmailId(verb.position()));
+            unrevokedTimeline.replayRecord(
+                    verb,
+                    isCancelled && !isRevokedImport,
+                    deletesEdition,
+                    before,
+                    after,
+                    new UnreportedContext(context));
         }
         boolean canStartGuard = isCancelled || action.hasCutover() || action.hasDeliver();
         Family previous = canStartGuard ? family.createCopy() : null;
@@ -230,14 +268,7 @@ public final class FamilyTimeline {
             SavedImages.dropEqualImages(this, after);
         }
         if (!isCancelled) {
-            List<MessageId> missingIds = revokedIds != null && action.hasFetch()
-                    ? verb.operands().stream()
-                            .map(FamilyVerb.Operand::id)
-                            .filter(id -> !family.hasMessage(id))
-                            .toList()
-                    : List.of();
             applyVerb(verb, before, context);
-            trackFetchedMessages(missingIds);
         }
         if (previous != null) {
             List<Message> differing = Guards.startIfDifferent(family, previous, before, after);
@@ -252,16 +283,20 @@ public final class FamilyTimeline {
             MissingMessages.reinstateReliedMessage(this, verb, before, after, hadKeptMessage, context);
         }
         limits = limits.computeNext(family, after, context);
+        if (action.hasCutover()) {
+            restartUnrevokedTimeline(after);
+        }
     }
 
     /**
-     * Replays an uncancelled {@code verb} in time that is independent of the family's size, if it changes at most the flags
+     * Replays {@code verb} in time that is independent of the family's size, if it changes at most the flags
      * of its operands, here and in the cutover's result. Otherwise it does nothing, and returns false.
      */
-    public boolean tryReplayLocally(FamilyVerb verb, Family live, RuleContext context) {
+    public boolean tryReplayLocally(FamilyVerb verb, boolean isCancelled, Family live, RuleContext context) {
         Verb action = verb.verb();
         if (!FamilyVerb.isPlainFlagVerb(action)
                 || verb.isForwarded()
+                || unrevokedTimeline != null
                 || (family.getGuard() != null && !family.hasKeptMessage())
                 || (Verbs.isOpening(action)
                         && (family.getGuard() != null || live.getGuard() != null || savedImages != null))) {
@@ -273,7 +308,9 @@ public final class FamilyTimeline {
                 return false;
             }
         }
-        new VerbEffects(this, verb, live, context).applyVerb();
+        if (!isCancelled) {
+            new VerbEffects(this, verb, live, context).applyVerb();
+        }
         return true;
     }
 

@@ -99,8 +99,8 @@ final class FamilyReplay {
         return family;
     }
 
-    /** Replays an uncancelled record that changes only the flags of {@code part.images}, or else returns false. */
-    boolean tryReplayLocally(HistoryRecord record, FamilyRecord part, ReplayContext context) {
+    /** Replays a record that changes only the flags of {@code part.images}, or else returns false. */
+    boolean tryReplayLocally(HistoryRecord record, FamilyRecord part, long cancellingUndo, ReplayContext context) {
         if ((!record.getVerb().hasFetch() && !record.getVerb().hasSetFlags())
                 || part.deletesEdition
                 || part.images.size() != part.ordinals.size()) {
@@ -112,12 +112,13 @@ final class FamilyReplay {
             }
         }
         FamilyVerb verb = part.createVerb(record, live);
-        if (!timeline.tryReplayLocally(verb, live, context.selectRecord(record.getPosition(), timeline.getFamily()))) {
+        if (!timeline.tryReplayLocally(
+                verb, cancellingUndo != 0, live, context.selectRecord(record.getPosition(), timeline.getFamily()))) {
             return false;
         }
         LiveFamilies.applyImages(live, part.images, context);
         readEarlierReleaseState(verb, part, live, context);
-        observeImages(record.getVerb(), part, false, context);
+        observeImages(record.getVerb(), part, cancellingUndo == context.openUndo, context);
         cachedResult = null;
         return true;
     }
@@ -141,6 +142,8 @@ final class FamilyReplay {
         }
         if (cancellingUndo != 0 && part.createsEmail && record.getOperationId() != 0) {
             revokeImport(new EmailId(record.getPosition()), cancellingUndo, context);
+        } else if (part.createsEmail && record.getVerb().hasAppend() && record.getOperationId() == 0) {
+            timeline.recordUpload(new EmailId(record.getPosition()));
         }
         context.messageCount -= getMessageCount();
         if (cancellingUndo == 0 && HistoryRecords.isImportConfirmation(record)) {
@@ -148,7 +151,6 @@ final class FamilyReplay {
                     .forEach(operand -> timeline.confirmImport(
                             Objects.requireNonNull(live.findMessage(operand.id()))
                                     .emailId(),
-                            live,
                             rules));
         }
         timeline.replayRecord(verb, cancellingUndo != 0, part.deletesEdition, live, after, rules);

@@ -163,7 +163,7 @@ final class FamilyTable {
 
     private void replayPart(HistoryRecord record, FamilyRecord part, long cancellingUndo) {
         if (record.getPosition() >= part.family.startPosition) {
-            if (cancellingUndo == 0 && part.family.tryReplayLocally(record, part, context)) {
+            if (part.family.tryReplayLocally(record, part, cancellingUndo, context)) {
                 markTouched(part.images);
                 return;
             }

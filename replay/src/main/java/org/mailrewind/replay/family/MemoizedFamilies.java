@@ -316,7 +316,7 @@ public final class MemoizedFamilies {
                     target.changedVerdicts.observeCutover(
                             record.getVerb().getCutover().getDiff());
             }
-            if (!family.tryReplayLocally(record, part, target)) {
+            if (!family.tryReplayLocally(record, part, 0, target)) {
                 family.replayRecord(record, part, 0, target);
             }
         }

@@ -82,8 +82,9 @@ final class MessageCommands {
         UidSet.Builder modified = new UidSet.Builder();
         for (Selected selected : page.messages()) {
             if (log.operationId() != 0
-                    && !mailbox.isImportCancellable(selected.message().emailId())) {
-                // An import confirms only the messages that the cancellation of another one could remove.
+                    && !mailbox.hasRetainedAppend(selected.message().emailId())) {
+                // An import confirms only the messages that another one can have stored, or that can be uploads of
+                // those.
                 continue;
             }
             // A cutover has changed the message behind a retired UID, whose MODSEQ belongs to another folder.

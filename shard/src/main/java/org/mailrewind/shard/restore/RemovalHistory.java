@@ -100,6 +100,12 @@ final class RemovalHistory {
     /** The messages of an email that a client has moved before a Cutover. */
     private final LongSet movedMessageIds = new LongOpenHashSet(0);
 
+    /** The emails that a client has moved or copied before a Cutover. */
+    private final LongSet transferredEmailIds = new LongOpenHashSet(0);
+
+    /** The messages that a Restore has created of other emails than those. */
+    private final LongSet restoredMessageIds = new LongOpenHashSet(0);
+
     private @Nullable LongSet cancelledRemovalHashes;
 
     /** By Cutover position and email, the discard marks that the Cutover changed. Read on demand. */
@@ -225,6 +231,8 @@ final class RemovalHistory {
             if (window.isRelevant(named.getEmailId())) {
                 memory.accept(usedEmailIds.add(named.getEmailId()) ? ID_ENTRY_SIZE_BYTES : 0);
                 memory.accept(verb.hasMove() && movedMessageIds.add(named.getMessageId()) ? ID_ENTRY_SIZE_BYTES : 0);
+                boolean isTransfer = verb.hasMove() || verb.hasCopy();
+                memory.accept(isTransfer && transferredEmailIds.add(named.getEmailId()) ? ID_ENTRY_SIZE_BYTES : 0);
             }
         }
     }
@@ -247,6 +255,7 @@ final class RemovalHistory {
         }
         boolean isPlacedByUser = movedMessageIds.contains(images.getMessageId())
                 || (new MessageId(images.getMessageId()).getPosition() != emailId
+                        && !restoredMessageIds.contains(images.getMessageId())
                         && !sourcesByMessage.containsKey(images.getMessageId()));
         return isPlacedByUser ? folder : folders.getFolder(FolderNames.JUNK);
     }
@@ -327,8 +336,15 @@ final class RemovalHistory {
     }
 
     private void visitRestore(HistoryRecord record) {
-        for (RestoredMessage message : record.getVerb().getRestore().getMessagesList()) {
+        for (int ordinal = 0; ordinal < record.getVerb().getRestore().getMessagesCount(); ordinal++) {
+            RestoredMessage message = record.getVerb().getRestore().getMessages(ordinal);
             if (window.isRelevant(message.getEmailId())) {
+                if (repairs.hasLaterCutover(record.getPosition())
+                        && !transferredEmailIds.contains(message.getEmailId())) {
+                    memory.accept(ID_ENTRY_SIZE_BYTES);
+                    restoredMessageIds.add(
+                            MessageId.of(record.getPosition(), ordinal).value());
+                }
                 memory.accept(2L * ID_ENTRY_SIZE_BYTES);
                 restorations.add(new Restoration(
                         new EmailId(message.getEmailId()),

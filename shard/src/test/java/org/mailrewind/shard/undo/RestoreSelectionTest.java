@@ -118,6 +118,25 @@ class RestoreSelectionTest extends UndoFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({"INBOX,Junk", "Archive,Archive"})
+    void discardAppliesToMailThatWasRestoredAndDeletedAgain(String userFolder, String expectedFolder) {
+        call(Requests.deliver("phishing"));
+        call(Requests.fetch(getFolderId("INBOX"), UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY));
+        if (!userFolder.equals("INBOX")) {
+            call(Requests.move(selectAll("INBOX"), userFolder));
+        }
+        emptyFolder(userFolder);
+        restoreFolder("");
+        emptyFolder(userFolder);
+        runUndo(createFilterRepair("discard;"));
+        assertThat(listMessages()).isEmpty();
+
+        restoreFolder("");
+
+        assertThat(listMessages()).containsExactly(expectedFolder + ": phishing");
+    }
+
+    @ParameterizedTest
     @CsvSource({"false,false,''", "true,false,Junk: phishing", "true,true,Archive: phishing"})
     void discardAppliesToMailThatWasDeletedBeforeItsUndo(boolean isShown, boolean isMoved, String expected) {
         call(Requests.deliver("phishing"));

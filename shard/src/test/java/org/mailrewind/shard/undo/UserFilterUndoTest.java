@@ -103,6 +103,21 @@ class UserFilterUndoTest extends UserFilterFixture {
                 .isEqualTo(ScriptSet.newBuilder().setHasLocalChoice(true).build());
     }
 
+    /** A rule editor saves all rules of the active script, and so the hijacker's forward too. */
+    @Test
+    void cancellationDeactivatesAHijackersScriptThatTheUserHasSaved() {
+        hijackScript(FORWARD);
+        call(Requests.putScript("main", USER_EXTENSIONS + FORWARD + " fileinto \"Archive\";", false));
+        deliverEmail("queued");
+
+        runUndo(cancelHijacker());
+        deliverEmail("later");
+
+        assertThat(countQueuedMail()).isZero();
+        assertThat(listScripts().getScriptsCount()).isOne();
+        assertThat(listScripts().getActiveName()).isEmpty();
+    }
+
     @Test
     void cancellationDiscardsNothing() {
         activateScript("discard;");
