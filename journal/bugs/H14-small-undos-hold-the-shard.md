@@ -14,3 +14,7 @@ reclaimed and erased nothing.
 `history/open_undo_disables_retention_budget.py` shows that case.
 
 **Tests.** `MailboxHorizonTest.openUndoHoldsOnlyItsMailbox` and `seriesOfSmallUndosHoldsOnlyItsMailbox`.
+
+**A failed attempt for domains** ([`undo-limits.patch`](../patches/undo-limits.patch)): an open undo of a domain held only that domain's present mailboxes. The shard's horizon then passed the rewind point, and the
+shard refused the commit as reclaimed. Admitting it would not help, because no pin would have held a mailbox that was created after the rewind. Every creation would have to extend the open pins,
+and even then the scope's own history would exceed the budget. `MailboxHorizonTest.openUndoOfADomainHoldsALaterMailbox` is the counterexample.

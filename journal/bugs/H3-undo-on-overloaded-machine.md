@@ -35,3 +35,8 @@ the log. The replica that has a replay keeps it, finishes it after it has lost t
 **The script still fails,** now for lack of processor time alone. Sampled for 20 s in its replay, on a shared machine, each node got 1.5 s of the
 processor. The compilers, heartbeats and probes took nearly all of that, and the busiest undo worker 47 ms. The undo needs seconds. Even five
 times that share, which normal priority would give, is too little for 2 minutes.
+
+**That attempt was then run** ([`undo-limits.patch`](../patches/undo-limits.patch)), now that no work is discarded. With workers at normal priority, the undo was still replaying after 120 s. Other work gave the machine a
+load near 200 during that one run.
+
+No scheduling inside the nodes can pass the script for every `--busy-processes`: beside N such processes, three nodes get at most 3/(N+3) of the processor, and the undo's work is fixed.

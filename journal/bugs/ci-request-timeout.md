@@ -25,3 +25,5 @@ fault campaigns check P6, and that `LargeUndoIT` no longer runs with the shipped
 
 **A product bug on the way.** `MailboxService.logFetch` logged the shown UIDs and then read under the request's deadline, so a fetch that had
 an effect could be refused as one that had none. The read now has no deadline: `ShardHostTest.fetchThatIsLoggedAfterItsDeadlineIsAnswered`.
+
+`LargeUndoIT` was later run once with the default of 2 s, at 8675a44b1. Its three tests passed, while the machine's load rose from 13 to 150.

@@ -19,6 +19,17 @@ so no rule can choose another folder.
 One way to count does give too few. At that size only `mailbox purge --dry-run` can count Junk, and a restored message counts as having arrived at its cutover. Right after the last
 commit, `--older-than 2s` matched 1,601 of the 16,714, and `0s` all. That is the likeliest explanation, but it is not proven.
 
+A model then read the count's code, in 0.4.0 and now, and found no fault:
+
+| Suspect | Finding |
+| --- | --- |
+| The pages of mailboxes and of UIDs | Each resumes exactly after its last item, also when a page ends on its budget or within a mailbox. |
+| The sum over shards | It follows every page of every shard, and fails if one call fails. |
+| Mail that a purge would return to its home | The dry run omits it, as documented, but so did the purge's own count. So it explains no count below that one, unless the cancellation added guards, which the runs above did not show. |
+| Arrival times | `0s` ignores them. Any other age omits the last cutovers, and 1,095 is 0.03% of that commit. |
+
+No script shows it, because no run has reproduced it.
+
 ## trash-diff
 
 After an upgrade from 0.1.0 or 0.2.0, a repair put an email into INBOX, and a control that ran 0.4.0 throughout put it into Trash. The history was not kept.

@@ -88,6 +88,9 @@ final class UnchangedVerdicts {
     /** A node usually leads this many shards, and its replays share one memory limit. */
     private static final int SHARDS_PER_CALL = 8;
 
+    /** The node count of the smallest replicated cluster. */
+    private static final int MIN_CALL_COUNT = 3;
+
     private static final int MAX_CALL_COUNT = 32;
 
     private UnchangedVerdicts() {}
@@ -108,7 +111,7 @@ final class UnchangedVerdicts {
                 .filter(page -> page.shard() < backend.getShardCount()
                         && UndoDirectives.includesShard(undo, page.shard(), backend.getShardCount()))
                 .collect(Collectors.toCollection(ArrayDeque::new));
-        int callCount = Math.clamp(backend.getShardCount() / SHARDS_PER_CALL, 1, MAX_CALL_COUNT);
+        int callCount = Math.clamp(backend.getShardCount() / SHARDS_PER_CALL, MIN_CALL_COUNT, MAX_CALL_COUNT);
         Map<Integer, CompletableFuture<ControlResponse>> callsByShard = new LinkedHashMap<>();
         while (!pages.isEmpty() && callsByShard.size() < callCount) {
             PageToken page = pages.removeFirst();
