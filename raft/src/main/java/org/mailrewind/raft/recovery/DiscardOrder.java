@@ -13,11 +13,14 @@ import org.mailrewind.raft.proto.ProbeRequest;
 import org.mailrewind.raft.proto.ProbeResponse;
 import org.mailrewind.raft.replication.NodeContext;
 import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcException;
 
 /** An operator's order to replace a replica's conflicting history by a leader's, and its preconditions. Thread-safe. */
 public final class DiscardOrder {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
     private static final Executor PROBE_DELAY = CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
+    /** Calls to a silent peer fail at once, so these retries take at least 15 s. */
+    private static final int MAX_VERIFICATION_RETRY_COUNT = 60;
 
     private final NodeContext context;
     private final String groupId;
@@ -39,7 +42,7 @@ public final class DiscardOrder {
     /** Completes once the replica may erase its data, and fails if the leader's copy is not intact. */
     public CompletableFuture<Void> awaitPreconditions() {
         return awaitSecondCopy()
-                .thenCompose(_ -> PendingDiscard.requestVerification(context, groupId, leader))
+                .thenCompose(_ -> requestVerification(MAX_VERIFICATION_RETRY_COUNT))
                 .thenAccept(response -> {
                     checkNotCancelled();
                     if (!hasLeaderHistory(response)) {
@@ -49,6 +52,18 @@ public final class DiscardOrder {
                     }
                     hasSecondCopy = showsSecondCopy(response);
                 });
+    }
+
+    /** A pause of the leader of one second fails the call, which can run for hours. */
+    private CompletableFuture<ProbeResponse> requestVerification(int retryCount) {
+        return PendingDiscard.requestVerification(context, groupId, leader)
+                .exceptionallyComposeAsync(
+                        failure -> retryCount > 0
+                                        && !cancelled
+                                        && RpcException.findPeerState(failure) == RpcException.PeerState.SILENT
+                                ? requestVerification(retryCount - 1)
+                                : CompletableFuture.failedFuture(failure),
+                        PROBE_DELAY);
     }
 
     /** A later order or a forced recovery from this replica supersedes this one. */

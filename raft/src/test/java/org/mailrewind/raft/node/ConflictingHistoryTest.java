@@ -122,6 +122,22 @@ class ConflictingHistoryTest {
     }
 
     @Test
+    void discardContinuesAfterTheSurvivorWasSilent() throws IOException {
+        recoverAndAppend(first, "current");
+        startAndWaitForConflict(second, "common");
+        cluster.network.dropRequests(second.address, first.address, 0);
+
+        CompletableFuture<Void> discard =
+                second.group.discardAfterVerification(first.address, first.group.getTerm(), DiscardSafeguard.NONE);
+        assertThat(discard).failsWithin(Duration.ofMillis(300)).withThrowableOfType(TimeoutException.class);
+        assertThat(second.state.copyValues()).containsExactly("common");
+        cluster.network.heal();
+
+        cluster.changeReplicas(List.of(first, second));
+        cluster.waitForValues("common", "current");
+    }
+
+    @Test
     void lastDiscardWaitsForASecondCopy() throws IOException {
         recoverAndAppend(first, "current");
         discardForFirst(second, DiscardSafeguard.NONE).join();
