@@ -2,6 +2,8 @@
 
 **Found** by independent testers (models). A design review (a model) proposed the steps.
 
+The second fix [was undone](H10-abandoned-replicas-serve-old-mail.md), because it gave a wrong answer.
+
 | Case | How it showed | Fix |
 | --- | --- | --- |
 | A replica is demoted, a second fails, and the first returns | Only a `lossy` forced recovery restarted the shard. | `cluster resume` lets the remaining voter make the learner a voter (`VoterReplacement`). |

@@ -2,6 +2,8 @@
 
 **Found** by independent testers (models). A design review (a model) proposed the first two fixes.
 
+The first fix [was undone](H10-abandoned-replicas-serve-old-mail.md), because it gave a wrong answer.
+
 | Case | How it showed | Fix |
 | --- | --- | --- |
 | One replica is down, and the other two processes restart | The shard waited for `cluster resume`, although both had forgotten nothing. | After 5 s, a continuous replica with the best log of an intact majority lifts its fence. |

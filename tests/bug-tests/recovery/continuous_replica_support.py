@@ -1,6 +1,6 @@
 """Checks for a lagging storage3 that restarts without a reboot, beside a storage2 that has lost acknowledged mail.
 
-Such a continuous replica may lift its fence after 5 s, without `cluster resume`. Only storage1, which is down, has all mail.
+Only storage1, which is down, has all mail.
 """
 
 from cluster_harness import Cluster, log_progress, poll_until, wait_until

@@ -64,9 +64,6 @@ public final class Elector {
     /** After 5 s without a leader, a replica probes once a second, or when a peer probes it. */
     private static final int EAGER_PROBING_TICKS = 50;
 
-    /** Within this time, a host or a front-end that runs can show that a later recovery has abandoned this replica. */
-    private static final int CONTINUOUS_WAIT_TICKS = 50;
-
     private static final int SLOW_PROBING_TICKS = 10;
     private static final int MAX_CONTACT_COUNT = 16;
     public static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
@@ -345,9 +342,6 @@ public final class Elector {
             recordLeaderContact(null, node.getTerm());
             deferCampaign(context.getElectionTicks() / 2);
             return;
-        }
-        if (tick >= CONTINUOUS_WAIT_TICKS && !fence.lifted() && !hasWitnessedLaterRecovery(node.getLastEntry())) {
-            replaceFence(fence.acceptMajorityIfContinuous(createOwnReport()));
         }
         refreshFence(node.getTerm());
         detector.onTick();

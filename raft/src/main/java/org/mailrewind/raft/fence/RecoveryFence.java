@@ -30,8 +30,8 @@ import org.mailrewind.rpc.NodeAddress;
  * incomplete voter counts only together with those of its {@linkplain ReplicaReport#hosts hosts}. A sole voter has no
  * chain to follow, and needs the reports of its own hosts.
  *
- * <p>A continuous replica needs no such argument. It waits only for an unfenced majority, or for {@link
- * #acceptMajorityIfContinuous}, before which a forced recovery that has abandoned it can show. Its log floor omits the entries of
+ * <p>A continuous replica needs no such argument. It waits only for an unfenced majority, so that replicas which a
+ * forced recovery has abandoned do not return to service by restarting together. Its log floor omits the entries of
  * incomplete voters, which may be uncommitted and in no other log.
  *
  * <p>If all other voters are unfenced, their logs hold every committed entry. The replica's own discarded entries are then
@@ -232,15 +232,6 @@ public record RecoveryFence(
         return lifted || !isInIntactMajority(own)
                 ? this
                 : new RecoveryFence(self, reports, floors, false, true, continuous).withOwnState(own);
-    }
-
-    /**
-     * Returns the lifted fence if this replica is continuous and has the best log of an intact majority, and otherwise this
-     * one. It then equals a replica that has never stopped. Each peer still obeys its own fence.
-     */
-    public RecoveryFence acceptMajorityIfContinuous(ReplicaReport own) {
-        RecoveryFence accepted = isContinuousWithoutGap(own) ? acceptMajority(own) : this;
-        return accepted.lifted ? accepted : this;
     }
 
     /** Returns the fence lifted by an operator, who accepts that committed entries may be lost. */

@@ -246,9 +246,6 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
             if (scenario == Scenario.RESUMED_MAJORITY) {
                 resumeFromMajority(state, id, successors);
             }
-            if (continuity) {
-                acceptMajorityIfContinuous(state, id, successors);
-            }
             campaign(state, id, successors);
             receiveResponse(state, id, successors);
             if (scenario == Scenario.RESTORED_DISK || scenario == Scenario.RESUMED_MAJORITY || id == UNRELIABLE) {
@@ -376,16 +373,6 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
                             replica.disk(),
                             replica.role(),
                             replica.fence().acceptMajority(createReport(replica.disk())))
-                    .finish());
-        }
-    }
-
-    private static void acceptMajorityIfContinuous(State state, int id, List<State> successors) {
-        Replica replica = state.get(id);
-        RecoveryFence fence = replica.fence().acceptMajorityIfContinuous(createReport(replica.disk()));
-        if (!fence.equals(replica.fence())) {
-            successors.add(new Step(state)
-                    .set(id, replica.disk(), replica.role(), fence)
                     .finish());
         }
     }

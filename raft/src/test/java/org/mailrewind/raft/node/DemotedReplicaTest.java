@@ -77,8 +77,9 @@ class DemotedReplicaTest {
         assertThat(survivor.group.getStatus().voters()).contains(failed.address);
     }
 
+    /** A silent host may have survived a later forced recovery. */
     @Test
-    void soleVoterLeadsAgainAfterARestartOfItsProcess() throws IOException {
+    void restartedSoleVoterWaitsForItsHostsOrAResume() throws IOException {
         waitUntil("the loss of the leader", () -> survivor.group.getLeader().isEmpty());
         survivor.group.forceRecover().join();
         cluster.append("c");
@@ -88,6 +89,10 @@ class DemotedReplicaTest {
         survivor.kill();
         survivor.start();
 
+        assertThat(LeaderHandOver.waitUntil(() -> !survivor.group.getStatus().fenced(), Duration.ofSeconds(7)))
+                .isFalse();
+
+        assertThat(survivor.group.resumeFromMajority()).isEmpty();
         cluster.append("d");
         cluster.waitForValues("a", "b", "c", "d");
     }

@@ -329,8 +329,9 @@ class RestoredDiskTest {
         assertNoLeader(List.of(second, third));
     }
 
+    /** The third voter may have survived a forced recovery. */
     @Test
-    void currentDisksThatRestartTogetherNeedNoThirdVoter() throws IOException {
+    void currentDisksThatRestartTogetherWaitForTheThirdVoterOrAResume() throws IOException {
         startCluster(3);
         second.kill();
         cluster.append("acknowledged");
@@ -338,6 +339,11 @@ class RestoredDiskTest {
         first.start();
         second.start();
 
+        assertThat(LeaderHandOver.waitUntil(() -> !first.group.getStatus().fenced(), Duration.ofSeconds(7)))
+                .isFalse();
+
+        waitUntil("the first resume", () -> first.group.resumeFromMajority().isEmpty());
+        waitUntil("the second resume", () -> second.group.resumeFromMajority().isEmpty());
         cluster.append("new");
         cluster.waitForValues("old", "acknowledged", "new");
     }
@@ -360,7 +366,6 @@ class RestoredDiskTest {
         first.start();
         second.start();
 
-        // Continuous replicas proceed after 5 s.
         assertThat(LeaderHandOver.waitUntil(() -> !second.group.getStatus().fenced(), Duration.ofSeconds(7)))
                 .isFalse();
     }
