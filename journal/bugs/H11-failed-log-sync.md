@@ -20,7 +20,7 @@ each time.
   nothing. No fix exists if the damage includes that entry; `damaged_log_with_uncommitted_entry_stops_shard.py` damages an earlier one. In a second execution, follower B is copied just
   before that entry and then syncs it, the leader answers the client, all lose power, and B is restored. The leader's record of the commit is
   not synced, so all files can be equal in both. Only one disk has lost data undetected, so the second execution must not continue without
-  the entry. The damaged log cannot supply it, if the damage includes that entry. Copying it where it is readable was not attempted.
+  the entry. The damaged log cannot supply it, if the damage includes that entry. [Copying it where it is readable](H11-two-attempts.md) was tried later.
 - A node that cannot read its log at a start exits, and its service manager starts it again. That is intended: treating a read
   error as damage would cut a log that may be intact.
 

@@ -14,3 +14,15 @@ during the probation, which lasts up to 320 s after the last outlier.
 **Cost.** A real fault is found later in a cluster in which other nodes have been slow. A node that lacks CPU time gives up its second half of shards about 2 s later.
 
 **Tests.** `LeaderBalancerTest` and `SlowNodeDetectorTest`.
+
+## A further attempt (open)
+
+`history/saturating_load_moves_leaders.py` saturates three nodes, and takes most of one node's processor in turn. Each row is one run, on a machine with a load average of over 200.
+
+| Version | Changes of leader among 9 shards in 120 s |
+| --- | --- |
+| Unchanged | 44 |
+| `SlowNodeDetector` requires its largest evidence as soon as one other node has been slow (`FIRST_REQUIRED_EVIDENCE = 1024`, `MAX_EVIDENCE_DOUBLINGS = 0`) | 23 |
+
+The script allows 9, so the attempt failed. A node that waits for its CPU most of the time reaches any such limit, and is as slow as a real fault: only its future tells whether a move pays.
+By calculation, the change would also leave a second real fault of twice the limit undetected for 2 minutes. It was not merged.

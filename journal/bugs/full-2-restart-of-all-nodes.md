@@ -43,3 +43,15 @@ the load and the undo, which this machine cannot measure either.
 
 **Replicas that restart, and checkpoints that fail, at full size.** No log of those runs was kept, and this load caused neither. In the earlier run, the restarts were those of leaders whose log sync hung for 1.5 s,
 which is intended and keeps the state. By reading, such a restart cancels a running checkpoint, which logs "Failed to write a checkpoint" and is repeated. That this explains them is a guess.
+
+## Earlier flushes (open)
+
+`history/crash_of_all_nodes_delays_service.py` gives each node 24 replicas, an eighth of the full size's log and one processor. The attempt made `FlushScheduler` flush the largest
+database whenever its memtables exceed 2 MiB. Each row is one run, on a machine with a load average of over 200.
+
+| Version | Core-seconds per node for the load | Until the admin port answers; until all mailboxes are readable | Seconds between those two |
+| --- | --- | --- | --- |
+| Unchanged | 230 | 14; 36 | 26 |
+| With the flushes | 217 | 21; 30 | 16 |
+
+It saves a sixth of the restart's CPU time, and still misses 10 s. It was not merged: a commit would write many small tables, whose cost only the full size can show.

@@ -5,4 +5,4 @@ Found by an independent tester (a model). After `add-node`, `drain-node`, `remov
 - **Cause:** `cluster remove-node` leaves the removed node as the only entry of the front-ends' generated `cluster.storage_nodes`.
 - **Test:** `history/runbook2_local_cluster_loses_its_seeds.py`.
 
-Open.
+[Fixed](runbook2-1-to-5-incident-commands.md).

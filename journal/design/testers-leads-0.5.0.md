@@ -46,6 +46,9 @@ The leads on the store are in [witness-8](../bugs/witness-8-damaged-log-batch.md
 
 ## Replication and protocols
 
+The first six have been fixed: see [runbook2-2](../bugs/runbook2-2-local-cluster-loses-seeds.md), [the learners](../bugs/H10-two-restarts-and-long-stop.md), [the chunk](../bugs/lost-values-of-uploads-and-compactions.md),
+[the clock](../bugs/snapshot-1-resumed-process.md) and [the two loops](../bugs/membership-loops.md).
+
 - Seen: a local cluster that began with one node did not serve after `remove-node storage1`, `cluster down` and `cluster up`.
 - With two learners and a cut link between the two voters, `VoterReplacement` could choose another learner on each voter.
 - A lost chunk of an unpublished upload gets no placeholder if a resumed upload publishes it.

@@ -26,9 +26,9 @@ ATTEMPT_COUNT = 3
 
 
 @contextlib.contextmanager
-def delay_syncs(process_id: int) -> Iterator[None]:
+def delay_syncs(process_id: int, delay_ms: int = SYNC_DELAY_MS) -> Iterator[None]:
     command = ["strace", "-f", "-o", os.devnull, "-p", str(process_id), "-e", "trace=fsync,fdatasync",
-               "-e", f"inject=fsync,fdatasync:delay_enter={SYNC_DELAY_MS}ms"]
+               "-e", f"inject=fsync,fdatasync:delay_enter={delay_ms}ms"]
     with subprocess.Popen(command, stderr=subprocess.PIPE) as tracer:
         try:
             if b"attached" not in (line := tracer.stderr.readline()):

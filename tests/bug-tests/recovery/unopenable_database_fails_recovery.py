@@ -3,9 +3,9 @@
 
 Trigger:  storage1 has cut its log, and the other nodes are lost. A file of its database and of its checkpoint is damaged.
           table: the smallest table file is emptied. manifest: the first 4 KiB of RocksDB's MANIFEST are zeroed.
-          With --control, nothing is damaged.
+          both: the two together. With --control, nothing is damaged.
 Expected: the shard has a leader after `cluster force-recover`. In the scenario `manifest`, INBOX is unchanged.
-Got:      the command fails in the scenario `manifest`.
+Got:      the command fails in the scenario `both`, and failed in `manifest`.
 """
 
 import argparse
@@ -18,6 +18,8 @@ ADDRESS = "user@example.org"
 
 
 def damage_files(cluster: Cluster, scenario: str) -> None:
+    if scenario == "both":
+        damage_files(cluster, "table")
     directory = cluster.get_data_directory(1)
     pattern = "*MANIFEST-*"
     if scenario == "table":
@@ -56,4 +58,4 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
 
 if __name__ == "__main__":
     run_main(run_scenario, __doc__, 22600,
-             lambda parser: parser.add_argument("--scenario", choices=("table", "manifest"), default="table"))
+             lambda parser: parser.add_argument("--scenario", choices=("table", "manifest", "both"), default="table"))
