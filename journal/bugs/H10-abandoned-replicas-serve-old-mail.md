@@ -24,3 +24,6 @@ Only a lease separates them: a forced recovery would have to wait until the cont
 
 **Tests.** `recovery/abandoned_replicas_serve_old_mail.py` exited with 1 in both scenarios, and exits with 0. `RestoredDiskTest.currentDisksThatRestartTogetherWaitForTheThirdVoterOrAResume` and
 `DemotedReplicaTest.restartedSoleVoterWaitsForItsHostsOrAResume` replace the two tests that asserted the removed rules.
+
+`fault-tests/run campaign --seed 1801`, with nine kinds of restart and recovery, ran three times on a machine with a load average of 100 to 380. The first found [another bug](discard-ends-at-a-pause.md).
+A timeout ended the second before its final check. The third, with smaller mailboxes and 10 faults, violated only `AVAILABLE_DURING_UNDO`, 303 times, in an undo without a fault. The five that it printed are deliveries of 2.3 s. Their cause was not examined.
