@@ -295,7 +295,7 @@ paths:
       responses: {"200": {description: OK, content: {application/json: {schema: {properties: {name: {type: string}, source: {type: string}}}}}}}
     put:
       summary: Store or replace a script. An invalid one gets 400 with its line and column.
-      requestBody: {content: {application/json: {schema: {required: [source], properties: {source: {type: string}, activate: {type: boolean, default: false}}}}}}
+      requestBody: {content: {application/json: {schema: {required: [source], properties: {source: {type: string}, activate: {type: boolean, default: false}, exported: {type: boolean, default: false, description: "The source comes from an export, so `{,N}` in a `:regex` key is accepted"}}}}}}
       responses: {"200": {description: "The mailbox's scripts", content: {application/json: {schema: {$ref: "#/components/schemas/Scripts"}}}}}
     delete:
       summary: Delete a script. The active one gets 409.

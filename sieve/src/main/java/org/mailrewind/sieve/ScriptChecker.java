@@ -55,9 +55,16 @@ public final class ScriptChecker {
     public static <E extends Exception> String checkUserScript(
             Object owner, String name, String source, boolean hasRelay, StoredScripts<E> stored)
             throws SieveSyntaxException, E {
+        return checkUserScript(owner, name, source, hasRelay, false, stored);
+    }
+
+    /** With {@code isExported}, {@code source} comes from an export, and may have what only a new upload must not. */
+    public static <E extends Exception> String checkUserScript(
+            Object owner, String name, String source, boolean hasRelay, boolean isExported, StoredScripts<E> stored)
+            throws SieveSyntaxException, E {
         ProgramLimits limits = new ProgramLimits();
         FeatureLevel level = stored.getFeatureLevel();
-        Summary main = addScript(owner, source, hasRelay, level, limits);
+        Summary main = addScript(owner, source, hasRelay, !isExported, level, limits);
         Queue<String> pendingNames = new ArrayDeque<>(main.includedNames());
         if (pendingNames.isEmpty()) {
             return main.warning();
@@ -70,7 +77,7 @@ public final class ScriptChecker {
             String includedName = pendingNames.remove();
             if (uncheckedNames.remove(includedName)) {
                 try {
-                    pendingNames.addAll(addScript(owner, stored.readSource(includedName), true, level, limits)
+                    pendingNames.addAll(addScript(owner, stored.readSource(includedName), true, false, level, limits)
                             .includedNames());
                 } catch (SieveSyntaxException e) {
                     throw new SieveSyntaxException(
@@ -82,10 +89,12 @@ public final class ScriptChecker {
     }
 
     private static Summary addScript(
-            Object owner, String source, boolean hasRelay, FeatureLevel level, ProgramLimits limits)
+            Object owner, String source, boolean hasRelay, boolean isUpload, FeatureLevel level, ProgramLimits limits)
             throws SieveSyntaxException {
         return runCheck(owner, memory -> {
-            UserScript script = UserScript.compileNew(source, hasRelay, level, memory);
+            UserScript script = isUpload
+                    ? UserScript.compileNew(source, hasRelay, level, memory)
+                    : UserScript.compileAccepted(source, hasRelay, level, memory);
             try {
                 limits.addScript(script);
             } catch (ProgramLimits.ExceededException e) {

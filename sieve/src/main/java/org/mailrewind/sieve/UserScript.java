@@ -116,6 +116,18 @@ public final class UserScript {
                 source, Dialect.forUser(hasRelay), memory, (reader, plan) -> new UserScript(reader, plan, level));
     }
 
+    /** Like {@link #compileNew}, for a script that a mailbox has or had. It accepts what release 0.4.0 accepted. */
+    static UserScript compileAccepted(String source, boolean hasRelay, FeatureLevel level, LongConsumer memory)
+            throws SieveSyntaxException {
+        return SieveScript.compileWithinLimit(
+                source,
+                Dialect.forUser(hasRelay),
+                memory,
+                _ -> {},
+                SieveScript.MAX_COMPILE_STEP_COUNT,
+                (reader, plan) -> new UserScript(reader, plan, level));
+    }
+
     /**
      * Compiles a stored script within the limits of {@code level}.
      *

@@ -21,6 +21,8 @@ final class ScriptCheckerTest implements ScriptChecker.StoredScripts<RuntimeExce
             createRule("(abcdefghij){300}", 100) + "include \"third\";",
             "third",
             createRule("(abcdefghij){300}", 2),
+            "repetition",
+            createRule("a{,2}", 1),
             "main",
             createRule("(abcdefghij){300}", 100));
 
@@ -41,6 +43,15 @@ final class ScriptCheckerTest implements ScriptChecker.StoredScripts<RuntimeExce
 
         assertThatThrownBy(() -> checkScript(createRule(range.repeat(100), 4)))
                 .hasMessageContaining("more than 50000000 steps");
+    }
+
+    @Test
+    void exportedOrIncludedScriptMayHaveARepetitionWithoutAMinimum() throws SieveSyntaxException {
+        String source = readSource("repetition");
+
+        ScriptChecker.checkUserScript(this, "main", source, true, true, this);
+        checkScript(REQUIRE + "include \"repetition\";");
+        assertThatThrownBy(() -> checkScript(source)).hasMessageContaining("{0,N}");
     }
 
     @Test

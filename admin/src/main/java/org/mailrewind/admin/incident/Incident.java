@@ -40,6 +40,9 @@ public record Incident(
 
     private static final double MIN_ADJACENT_LOG_ODDS_RATIO = Math.log(1.5);
 
+    /** A version that spans this many bounds has one whole bucket. */
+    private static final int MAX_BRIEF_BOUND_COUNT = 2;
+
     /** Returns the incidents newest first. {@code previousDay} has the same domains as {@code activity}. */
     public static List<Incident> findIncidents(Activity activity, Activity previousDay, List<Cause.Filter> filters) {
         Map<Cause, List<Change>> changesByCause = new LinkedHashMap<>();
@@ -116,32 +119,70 @@ public record Incident(
                 .sorted(Comparator.comparingLong(Cause.Filter::version))
                 .toList();
         int firstIndex = versions.indexOf(firstSuspect);
-        while (firstIndex > 0
-                && versions.get(firstIndex).timeMs()
-                                - versions.get(firstIndex - 1).timeMs()
-                        <= MAX_HIDDEN_FAULT_MS
-                && showsFault(
-                        activity,
-                        versions,
-                        firstIndex - 1,
-                        versions.get(firstIndex - 1).timeMs())) {
-            firstIndex--;
+        while (firstIndex > 0) {
+            long endMs = versions.get(firstIndex).timeMs();
+            int startIndex = firstIndex - 1;
+            if (!showsEarlierFault(activity, versions.get(startIndex).timeMs(), endMs)) {
+                while (startIndex > 0
+                        && isBrief(activity.timeline, versions, startIndex)
+                        && isBrief(activity.timeline, versions, startIndex - 1)
+                        && endMs - versions.get(startIndex - 1).timeMs() <= MAX_HIDDEN_FAULT_MS) {
+                    startIndex--;
+                }
+                if (!showsEarlierFault(activity, versions.get(startIndex).timeMs(), endMs)) {
+                    break;
+                }
+            }
+            firstIndex = startIndex;
         }
         Cause.Filter first = versions.get(firstIndex);
         int correctionIndex = correctingFilter == null ? versions.size() : versions.indexOf(correctingFilter);
-        while (correctionIndex < versions.size() && showsFault(activity, versions, correctionIndex, first.timeMs())) {
-            correctionIndex++;
+        while (correctionIndex < versions.size()) {
+            long startMs = versions.get(correctionIndex).timeMs();
+            // The estimated end can lie among the brief versions, and leave too few of them for a comparison.
+            int startIndex = correctionIndex;
+            while (startIndex - 1 > versions.indexOf(cause)
+                    && isBrief(activity.timeline, versions, startIndex)
+                    && isBrief(activity.timeline, versions, startIndex - 1)) {
+                startIndex--;
+            }
+            int endIndex = correctionIndex + 1;
+            while (isBrief(activity.timeline, versions, endIndex - 1)
+                    && isBrief(activity.timeline, versions, endIndex)) {
+                endIndex++;
+            }
+            if (showsFault(
+                    activity, getStartMs(versions, startIndex), getStartMs(versions, endIndex), first.timeMs())) {
+                correctionIndex = endIndex;
+            } else if (showsFault(activity, startMs, getStartMs(versions, correctionIndex + 1), first.timeMs())) {
+                correctionIndex++;
+            } else {
+                break;
+            }
         }
         return new Incident(
                 cause, changes, first, correctionIndex < versions.size() ? versions.get(correctionIndex) : null);
     }
 
-    /** Returns whether a share under version {@code index} differs, in the direction of its change, from that before {@code baselineEndMs}. */
-    private boolean showsFault(Activity activity, List<Cause.Filter> versions, int index, long baselineEndMs) {
-        long startMs = versions.get(index).timeMs();
-        long endMs = Math.min(
-                startMs + MAX_HIDDEN_FAULT_MS,
-                index + 1 < versions.size() ? versions.get(index + 1).timeMs() : Long.MAX_VALUE);
+    private static long getStartMs(List<Cause.Filter> versions, int index) {
+        return index < versions.size() ? versions.get(index).timeMs() : Long.MAX_VALUE;
+    }
+
+    /** Such a version has too few whole buckets to show a fault, so consecutive ones are compared together. */
+    private static boolean isBrief(Timeline timeline, List<Cause.Filter> versions, int index) {
+        return index + 1 < versions.size()
+                && timeline.countBoundsBefore(versions.get(index + 1).timeMs())
+                                - timeline.countBoundsBefore(versions.get(index).timeMs())
+                        <= MAX_BRIEF_BOUND_COUNT;
+    }
+
+    private boolean showsEarlierFault(Activity activity, long startMs, long endMs) {
+        return endMs - startMs <= MAX_HIDDEN_FAULT_MS && showsFault(activity, startMs, endMs, startMs);
+    }
+
+    /** Returns whether a share from {@code startMs} on differs, in the direction of its change, from that before {@code baselineEndMs}. */
+    private boolean showsFault(Activity activity, long startMs, long maxEndMs, long baselineEndMs) {
+        long endMs = Math.min(startMs + MAX_HIDDEN_FAULT_MS, maxEndMs);
         return changes.stream()
                 .filter(Incident::isVerdictChange)
                 .map(Change.Share.class::cast)

@@ -70,7 +70,7 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
     }
 
     private JsonNode putScript(Request request) throws InterruptedException {
-        Fields fields = request.readFields("source", "activate");
+        Fields fields = request.readFields("source", "activate", "exported");
         PutScript put = PutScript.newBuilder()
                 .setName(request.getPathParameter("name"))
                 .setSource(fields.getText("source"))
@@ -83,6 +83,7 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
                     put.getName(),
                     put.getSource(),
                     hasRelay,
+                    fields.getBoolean("exported", false),
                     new MailboxScripts(backend, getAddress(request)));
         } catch (SieveSyntaxException e) {
             throw Arguments.describeSyntaxError(e);

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.admin.incident.SimulatedTraffic.NOW_MS;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -194,6 +196,32 @@ final class IncidentTest {
             for (Fault fault : List.of(first, second)) {
                 assertThat(incidents).as("seed %d, %s", seed, fault).anyMatch(incident -> coversFault(incident, fault));
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void repairIncludesWeakerVersionsThatAreShorterThanABucket(boolean isWeakerFirst) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            int weakMinutes = isWeakerFirst ? 450 : 360;
+            Fault strong = new Fault(subtractMinutes(400), subtractMinutes(360), 1, 0.02, 0);
+            Fault weak = new Fault(subtractMinutes(weakMinutes), subtractMinutes(weakMinutes - 50), 0.5, 0.02, 0);
+            List<Cause.Filter> filters = new ArrayList<>();
+            IntStream.concat(IntStream.of(400, 360), IntStream.rangeClosed(0, 5).map(index -> weakMinutes - 10 * index))
+                    .mapToLong(minutes -> subtractMinutes(minutes))
+                    .distinct()
+                    .sorted()
+                    .forEachOrdered(timeMs -> filters.add(new Cause.Filter(filters.size() + 2, timeMs, false)));
+
+            List<Incident> incidents = new SimulatedTraffic(seed, 500, strong, weak).findIncidents(filters);
+
+            for (Fault fault : List.of(strong, weak)) {
+                assertThat(incidents).as("seed %d, %s", seed, fault).anyMatch(incident -> coversFault(incident, fault));
+            }
+            assertThat(incidents)
+                    .as("seed %d", seed)
+                    .filteredOn(incident -> incident.cause() instanceof Cause.Filter)
+                    .allMatch(incident -> incident.correctingFilter() != null);
         }
     }
 

@@ -44,6 +44,14 @@ public record MailboxScripts(
                 Json.createObject().put("source", source).put("activate", activates));
     }
 
+    /** Stores a script without activating it. With {@code isExported}, it may have what only a new upload must not. */
+    public void importScript(String name, String source, boolean isExported) throws IOException, InterruptedException {
+        client.send(
+                "PUT",
+                getResource(name),
+                Json.createObject().put("source", source).put("exported", isExported));
+    }
+
     /** An empty {@code name} deactivates the active script. */
     public JsonNode activateScript(String name) throws IOException, InterruptedException {
         return activateScript(name, false);

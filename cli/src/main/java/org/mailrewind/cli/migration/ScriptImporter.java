@@ -81,7 +81,7 @@ public final class ScriptImporter {
                 if (activeFiles.contains(file)) {
                     checkActiveScript(source, activeFiles.size());
                 }
-                storeScript(file, source);
+                storeScript(file, source, isExport);
             } catch (IOException | SieveSyntaxException e) {
                 addError(file, e);
             }
@@ -106,16 +106,16 @@ public final class ScriptImporter {
         }
     }
 
-    private void storeScript(Path file, String source) throws IOException, InterruptedException {
+    private void storeScript(Path file, String source, boolean isExport) throws IOException, InterruptedException {
         String name = getName(file);
         if (!scripts.listScripts().findValuesAsText("name").contains(name)) {
-            scripts.putScript(name, source, false);
+            scripts.importScript(name, source, isExport);
             importedFiles.add(file);
         } else if (!scripts.getScript(name).path("source").asText().equals(source)) {
             throw new IOException("the mailbox has a different script named " + name);
         } else if (scripts.operationId() != null) {
             // The import that stored it may still be cancelled.
-            scripts.putScript(name, source, false);
+            scripts.importScript(name, source, isExport);
         }
     }
 

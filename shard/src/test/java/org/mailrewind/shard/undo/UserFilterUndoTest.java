@@ -1,6 +1,7 @@
 package org.mailrewind.shard.undo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ImportRequest;
+import org.mailrewind.client.proto.PutScript;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
@@ -116,6 +119,37 @@ class UserFilterUndoTest extends UserFilterFixture {
         assertThat(countQueuedMail()).isZero();
         assertThat(listScripts().getScriptsCount()).isOne();
         assertThat(listScripts().getActiveName()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void ownersActivationOutlastsACancelledImportThatALaterOneConfirms(boolean isActivatedByOwner) {
+        PutScript put = PutScript.newBuilder()
+                .setName("main")
+                .setSource("require \"fileinto\"; fileinto \"Archive\";")
+                .build();
+        startImport(1);
+        call(Requests.start().setOperationId(1).setPutScript(put));
+        call(
+                isActivatedByOwner
+                        ? Requests.start().setActivateScript("main")
+                        : Requests.start().setOperationId(1).setActivateImportedScript("main"));
+        startImport(2);
+        call(Requests.start().setOperationId(2).setPutScript(put));
+        deliverEmail("a");
+
+        runUndo(Repair.newBuilder().addCancelledOperations(1));
+
+        assertThat(listScripts().getActiveName()).isEqualTo(isActivatedByOwner ? "main" : "");
+        assertThat(listMessages()).containsExactly(isActivatedByOwner ? "Archive: a" : "INBOX: a");
+        verifyUndo();
+        assertThat(runUndo(Repair.newBuilder()).getMailboxesChanged()).isZero();
+    }
+
+    private void startImport(long operationId) {
+        call(ControlRequest.newBuilder()
+                .setStartImport(
+                        ImportRequest.newBuilder().setOperationId(operationId).setAddress(ADDRESS)));
     }
 
     @Test

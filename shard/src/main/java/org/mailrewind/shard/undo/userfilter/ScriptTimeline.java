@@ -20,6 +20,9 @@ final class ScriptTimeline {
     /** The scripts that reverted repairs had installed. */
     private final Set<String> omittedNames = new HashSet<>(0);
 
+    /** The script of a client's latest activation in force, if this timeline lacked it then. Otherwise empty. */
+    private String missingActiveName = "";
+
     boolean differsFromLive() {
         return differsFromLive;
     }
@@ -43,11 +46,30 @@ final class ScriptTimeline {
                     ? change.toBuilder().setActivate(true).build()
                     : change;
             setScripts(
-                    isCancelled
-                            ? keepLocalChoice(before, change, live)
-                            : ScriptSets.applyChange(before, planned, position),
+                    isCancelled ? keepLocalChoice(before, change, live) : applyChange(before, planned, position, live),
                     live);
         }
+    }
+
+    /** A client's activation of a cancelled import's script takes effect when a later import confirms that script. */
+    private ScriptSet applyChange(ScriptSet before, ChangeScript change, long position, ScriptSet live) {
+        ScriptSet after = ScriptSets.applyChange(before, change, position);
+        String name = change.getName();
+        if (change.getActivate()) {
+            missingActiveName = change.getIsImport() || ScriptSets.findScript(after, name) != null ? "" : name;
+        } else if (change.hasPutSizeBytes() && change.getIsImport() && name.equals(missingActiveName)) {
+            missingActiveName = "";
+            if (live.getActiveName().equals(name)) {
+                return ScriptSets.applyChange(
+                        after,
+                        ChangeScript.newBuilder()
+                                .setName(name)
+                                .setActivate(true)
+                                .build(),
+                        position);
+            }
+        }
+        return after;
     }
 
     /**
