@@ -1,11 +1,11 @@
-# ledger-6: an incident's command ends at the first brief partial correction
+# ledger-6: an incident's range omitted versions shorter than a bucket
 
-**Found by** an independent tester (a model), before the release. The fix of [restart-3](restart-3-weaker-adjacent-fault.md) does not cover it.
+**Found by** an independent tester (a model), as a gap in the fix of restart-3. The range stopped at the first of several brief partial corrections. A version without a whole bucket has no data, and buckets have 15 minutes after 4 hours.
 
-**How it shows.** One version discards all mail, and five quick edits each still discard 40%. The only command has `--until` at the third edit, and 72 emails stay discarded.
-One version with the same effect and total duration is included.
+**Fix.** Consecutive versions with at most one whole bucket each are compared together, in both directions.
 
-**Cause.** `Incident.includeWeakerVersions` tests one version at a time, and stops at the first that does not show the fault. `ShareSeries.getWindowWithin` counts only whole
-buckets, so a version that is shorter than two buckets can have no data. A bucket has 5 minutes once it is 75 minutes old, and 15 minutes after 4 hours.
+**Cost.** A correct version among such brief ones can be part of the range.
 
-**Test.** `history/ledger_incident_omits_brief_weaker_versions`. Open.
+**Limit.** The test's weaker fault loses 50% of the mail. With 30%, at night, one simulated seed still ended the range among the brief versions. The cause was not traced; the thresholds of the comparison are the likely one.
+
+**Tests.** `IncidentTest.repairIncludesWeakerVersionsThatAreShorterThanABucket`; `history/ledger_incident_omits_brief_weaker_versions`.

@@ -6,4 +6,5 @@
 - **Cause:** `AliasCommands` now calls `GET /aliases`, which 0.4.0 lacks, and does not fall back to `GET /mailboxes`.
 - **Test:** `history/migrate_alias_list_fails_before_upgrade.py`.
 
-Open.
+**Fix.** If the first node to answer a health check is an old one, the command lists the accounts, as 0.4.0 did. That costs one more health check.
+`CommandLineTest.aliasesOfAnOldNodeAreListedFromItsAccounts` shows it.

@@ -1,11 +1,11 @@
-# Cancelling an import switches off a script that a later import has too (reader-3)
+# reader-3: cancelling an import switched off a script that a later import had too
 
-**Found by** an independent tester (a model), before release 0.5.0.
+**Found by** an independent tester (a model), before the release. The owner had activated an imported script between two imports. Cancelling the first left the script inactive, and refiled its mail to INBOX.
 
-**How it shows.** The owner sends `SETACTIVE` for an imported script, a second import has that script too, and the first import is cancelled.
-No script is active afterwards, and mail that the script had filed moves to INBOX. The notice reports it.
+**Cause.** The owner's activation replays while the script is missing, and has no effect. The second import stores the script again, but activates nothing after a local choice.
 
-**Cause.** The owner's activation replays while the script is missing, so it has no effect. The second import stores the script again, but
-`ScriptImporter.updateActiveScript` confirms no activation once the mailbox has a local choice.
+**Fix.** `ScriptTimeline` remembers a client's latest activation of a missing script, and applies it when an import confirms that script while it is active live. Only feature level 5 logs such a confirmation, so earlier undos keep their results.
 
-Open. `history/reader_cancelled_import_deactivates_confirmed_script` shows it.
+**Not changed.** A script that the owner renamed between the imports goes with the first import. The second stores it under its old name, inactive, and reports that.
+
+**Tests.** `UserFilterUndoTest.ownersActivationOutlastsACancelledImportThatALaterOneConfirms`; `history/reader_cancelled_import_deactivates_confirmed_script`.

@@ -8,13 +8,3 @@ It exits with 0, and the weaker version's mail stays discarded, although that fa
 **Fix.** The range grows over each adjacent version whose share differs from that before the fault.
 
 **Tests.** `IncidentTest.repairIncludesAnAdjacentWeakerVersion`; `history/restart_incident_ends_at_partial_correction`.
-
-## ledger-6: versions shorter than a bucket
-
-**Found by** another tester (a model). The range stopped at the first of several brief partial corrections. A version without a whole bucket has no data, and buckets have 15 minutes after 4 hours.
-
-**Fix.** Consecutive versions with at most one whole bucket each are compared together, in both directions.
-
-**Cost.** A correct version among such brief ones can be part of the range.
-
-**Tests.** `IncidentTest.repairIncludesWeakerVersionsThatAreShorterThanABucket`; `history/ledger_incident_omits_brief_weaker_versions`.

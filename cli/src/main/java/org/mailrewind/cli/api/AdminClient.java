@@ -304,6 +304,12 @@ public final class AdminClient {
         }
     }
 
+    /** Returns whether the first node to answer a health check runs release 0.4.0 or earlier, or none answers. */
+    public boolean reachesOldNode() {
+        findResponsiveEndpoint();
+        return hasUncheckedOldNode;
+    }
+
     /** Races a few nodes' health checks, so that one frozen node does not delay every command. */
     private int findResponsiveEndpoint() {
         record Answer(int index, boolean isOldNode) {}

@@ -3,6 +3,8 @@ package org.mailrewind.cli.command;
 import static org.mailrewind.cli.output.Text.formatTable;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
@@ -46,7 +48,25 @@ final class AliasCommands extends BaseCommand {
     @Command(name = "list", description = "List the aliases.")
     void listAliases() throws IOException, InterruptedException {
         printResult(
-                getClient().get(Resource.of("aliases")),
+                getClient().reachesOldNode()
+                        ? listAliasesOfAccounts()
+                        : getClient().get(Resource.of("aliases")),
                 result -> formatTable(result.path("aliases"), "alias", "mailbox"));
+    }
+
+    /** Release 0.4.0 lacks {@code GET /aliases}. */
+    private ObjectNode listAliasesOfAccounts() throws IOException, InterruptedException {
+        ObjectNode result = Json.createObject();
+        ArrayNode aliases = result.putArray("aliases");
+        getClient()
+                .readPages(
+                        Resource.of("mailboxes"),
+                        "mailboxes",
+                        page -> page.valueStream()
+                                .filter(account -> account.hasNonNull("alias_of"))
+                                .forEach(account -> aliases.addObject()
+                                        .put("alias", account.path("address").asText())
+                                        .put("mailbox", account.path("alias_of").asText())));
+        return result;
     }
 }

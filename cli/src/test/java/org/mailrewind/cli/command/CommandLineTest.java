@@ -165,6 +165,20 @@ class CommandLineTest {
     }
 
     @Test
+    void aliasesOfAnOldNodeAreListedFromItsAccounts() throws IOException {
+        server.removeContext("/healthz");
+        server.createContext("/healthz", exchange -> {
+            exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
+            sendReply(exchange, new Reply(200, "ok"));
+        });
+        addReply(200, "{'feature_level': 4}");
+        addReply(200, "{'mailboxes': [{'address': 'a@b'}, {'address': 'c@b', 'alias_of': 'a@b'}]}");
+
+        assertThat(execute("alias", "list", "--json")).isZero();
+        assertThat(parseOutput().findValuesAsText("alias")).containsExactly("c@b");
+    }
+
+    @Test
     void aRefusalIsReportedWithoutARetry() throws IOException {
         addReply(400, "{'error': 'line 2, column 1: unknown command', 'line': 2}");
         Path script = Files.writeString(directory.resolve("script"), "\uFEFFkeep;");
