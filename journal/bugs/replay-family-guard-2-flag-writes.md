@@ -25,6 +25,10 @@ included, it had none and 166 s. Each is one run on a saturated machine.
 **What remains.** Replay still copies the family's array of references for each such verb. Any other cancelled verb (400 moves add 111 s: scenario `cancelled-move`), a `COPY` or forwarded deletion in a guarded family,
 and the one verb that ends its guard still visit every message.
 
+**Failed attempt** ([patch](../patches/rules-cancelled-verb-named-images.patch)). Once a guarded family had saved images, a cancelled verb saved only those of its named messages.
+Rule 12 needs the unnamed ones too: seed 34 of `UndoPropertyTest` lost an email's message in Work, and seed 6,885 of `ReplayPropertyTest` differed from a replay of everything.
+Nothing was tried for a `COPY`, which is refused from 16,384 messages on, or for a forwarded deletion.
+
 **Tests.** `LargeFamilyTest`, `MessageGroupsTest`; both property tests run every such verb through the new path. `history/large_family_slows_replay.py`,
 `undo/write_to_large_guarded_family_is_slow.py`.
 

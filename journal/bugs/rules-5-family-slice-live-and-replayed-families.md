@@ -13,6 +13,13 @@ Scanning the mailbox instead of an index makes an import of such emails quadrati
 
 **What remains.** The apply thread's search is bounded: 64 candidates, and no email without a Message-ID from before level 5. Beyond that, a message returns that could have stayed deleted.
 
+`history/anonymous_upload_is_missed_by_live_write` shows both cases.
+
+**Failed attempt** ([patch](../patches/rules-former-name-and-anonymous-index.patch)). Without the bound of 64, the email stayed deleted among 4,000 of its size. But each `APPEND` then reads all of them on the
+apply thread: 7 ms at first, and 36 to 63 ms from 2,000 on, on a saturated machine. The one forwarded `MOVE` hashed them for 0.3 s, although each had under 30 bytes. Any sender can add such emails.
+
+**Not tried.** An index by digest, and a pass over every mailbox that indexes the emails of earlier releases.
+
 **Cost.** One row per email without a Message-ID. While it reads a sliced `Copy`, a replay holds that record's part for each followed family with several messages.
 
 **Tests.** `FamilyLinksTest`: `liveWriteLinksEqualEmailsWithoutMessageId`, `liveWriteFollowsALongChainOfSources`; `StagedCopyUndoTest.copyEndsTheGuardOfAFamilyThatSpansSlices`;

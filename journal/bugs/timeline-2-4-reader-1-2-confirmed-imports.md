@@ -24,4 +24,5 @@ That replaces both corrections. An import now also confirms a client's retained 
 **Cost.** A replay runs the rules twice for a revoked family. An import logs a `SetFlags` for matched uploads too, so cancelling their client keeps them.
 
 **Tests.** `ConfirmedImportTest`. Its random histories compare the cancellation of the import and a client with that of the client alone; 200 seeds passed.
+The tester's random test on real processes changed 2 of 900 emails. In both the owner had deleted the original, so the second import stored it anew, and a cancelled upload went to Junk.
 The executable model has no confirmations. `history/timeline_confirmed_import_keeps_cancelled_change`, `history/reader_cancelled_import_*`.
