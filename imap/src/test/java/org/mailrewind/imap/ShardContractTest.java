@@ -49,6 +49,7 @@ class ShardContractTest {
     @AfterEach
     void removeFault() {
         SERVER.isUndoActive = false;
+        SERVER.isUnanswered = _ -> false;
         SERVER.failRequests(_ -> false, new IllegalStateException());
     }
 
@@ -211,6 +212,15 @@ class ShardContractTest {
         SERVER.failRequests(_ -> true, new UnavailableException("timeout", true));
         client.sendLine("t " + command);
         assertThat(client.readRemaining()).startsWith("* BYE [UNAVAILABLE]");
+    }
+
+    @Test
+    void writeDuringAnUndoIsAnsweredWithoutItsClaimOfNewMail() throws IOException {
+        SERVER.isUndoActive = true;
+        SERVER.isUnanswered = MailboxRequest::hasClaimRecent;
+        SERVER.deliver(address, "new");
+
+        assertThat(client.run("STORE 1 +FLAGS.SILENT \\Flagged")).contains("* 5 EXISTS", "* 5 RECENT", "t OK Done");
     }
 
     @Test

@@ -52,7 +52,7 @@ final class TestServer implements AutoCloseable {
     private final class InterceptingClient implements MailboxClient {
         @Override
         public CompletableFuture<MailboxResponse> call(MailboxRequest request) {
-            return intercept(request);
+            return isUnanswered.test(request) ? new CompletableFuture<>() : intercept(request);
         }
 
         @Override
@@ -70,6 +70,7 @@ final class TestServer implements AutoCloseable {
     private final EmbeddedShard shards;
     private final Listener listener;
     volatile boolean isUndoActive;
+    volatile Predicate<MailboxRequest> isUnanswered = _ -> false;
     private volatile Fault fault = new Fault(_ -> false, new IllegalStateException());
 
     TestServer() {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -50,6 +51,9 @@ public final class MailboxAccess {
     /** Keeps a request far below the size limit of a log entry. A shard handles fewer ranges in one write. */
     private static final int MAX_RANGES_PER_REQUEST = 4096;
 
+    /** During an undo, a write's reply waits for its claim of new mail only until this long after the write began. */
+    private static final Duration CLAIM_TIMEOUT_AFTER_WRITE = Duration.ofMillis(1500);
+
     private final Session session;
     private final MailboxClient client;
     private final Login login;
@@ -57,6 +61,8 @@ public final class MailboxAccess {
     private boolean mayHaveWritten;
     private boolean synchronizedFolder;
     private boolean sentRequest;
+    private boolean hasStartedWrite;
+    private long writeStartNanos;
 
     MailboxAccess(Session session, MailboxClient client, Login login, String clientAddress) {
         this.session = session;
@@ -82,6 +88,7 @@ public final class MailboxAccess {
         mayHaveWritten = false;
         synchronizedFolder = false;
         sentRequest = false;
+        hasStartedWrite = false;
     }
 
     /** Throws a BYE if the login has been revoked and the command has sent no request that the shard could refuse. */
@@ -114,6 +121,7 @@ public final class MailboxAccess {
     }
 
     private MailboxResponse write(MailboxRequest.Builder request, Supplier<MailboxResponse> sendRequest) {
+        recordWriteStart();
         boolean hadWritten = mayHaveWritten;
         mayHaveWritten = true;
         MailboxResponse response;
@@ -135,6 +143,13 @@ public final class MailboxAccess {
             LOG.debug("Changes after a write stay pending: {}", e.getMessage());
         }
         return response;
+    }
+
+    private void recordWriteStart() {
+        if (!hasStartedWrite) {
+            hasStartedWrite = true;
+            writeStartNanos = System.nanoTime();
+        }
     }
 
     /** Executes a write of any number of messages, as one request per page of {@code selection}. */
@@ -233,6 +248,7 @@ public final class MailboxAccess {
 
     /** Uploads {@code email} unless it is small, and stores it with {@code request}. See {@link #write}. */
     public MailboxResponse appendEmail(AppendEmail request, ByteBuffer email) {
+        recordWriteStart();
         MailboxClient uploadClient = new UploadDeadline(new SessionClient(), client::isUndoActive);
         EmailContent content;
         try {
@@ -268,8 +284,17 @@ public final class MailboxAccess {
     long claimRecent(long folderId, long uidNext) {
         ClaimRecent.Builder claim =
                 ClaimRecent.newBuilder().setFolderId(folderId).setUidNext((int) uidNext);
-        return Integer.toUnsignedLong(
-                call(MailboxRequest.newBuilder().setClaimRecent(claim)).getFirstRecentUid());
+        CompletableFuture<MailboxResponse> response =
+                startCall(MailboxRequest.newBuilder().setClaimRecent(claim));
+        if (hasStartedWrite && client.isUndoActive()) {
+            long remainingNanos = CLAIM_TIMEOUT_AFTER_WRITE.toNanos() - (System.nanoTime() - writeStartNanos);
+            // The request continues after the timeout.
+            response = response.thenApply(Optional::of)
+                    .completeOnTimeout(Optional.empty(), remainingNanos, TimeUnit.NANOSECONDS)
+                    .thenApply(result -> result.orElseThrow(
+                            () -> new UnavailableException("the claim would delay the reply to a write", true)));
+        }
+        return Integer.toUnsignedLong(awaitResult(response).getFirstRecentUid());
     }
 
     /** Returns the leading part of {@code uids} that fits one request. */
