@@ -21,7 +21,10 @@ TIMEOUT_SECONDS = 45
 
 
 def list_gaps_around(cluster: LocalCluster, instant: str) -> list[dict]:
-    return [gap for gap in cluster.call_api("GET", "/backup")["gaps"] if gap["start"] < instant < gap["end"]]
+    """The time before `start` counts as a gap, since a run without an intact first batch restores no instant."""
+    status = cluster.call_api("GET", "/backup")
+    gaps = [*status["gaps"], {"start": "", "end": status["start"] or ""}]
+    return [gap for gap in gaps if gap["start"] < instant < gap["end"]]
 
 
 def reproduce_bug(options) -> str | None:
@@ -45,7 +48,7 @@ def reproduce_bug(options) -> str | None:
         run_checked(cluster, "backup", "verify")
         restart_node(cluster, "storage1")
         deadline = time.monotonic() + TIMEOUT_SECONDS
-        while gaps := list_gaps_around(cluster, instant):
+        while (gaps := list_gaps_around(cluster, instant)) or not cluster.call_api("GET", "/backup")["start"]:
             if time.monotonic() > deadline:
                 return f"the status has {gaps}; a restore of {instant} gives {restore_subjects(cluster, ADDRESS, instant)!r}"
             time.sleep(1)
