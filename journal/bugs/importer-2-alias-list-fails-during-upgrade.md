@@ -1,0 +1,8 @@
+# importer-2: `alias list` fails during a rolling upgrade
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** if the command reaches an upgraded node while a node of 0.4.0 leads a shard, it exits with 1 and reports an unknown field.
+- **Cause:** `MailboxRoutes.listAliases` sends `aliases_only` below feature level 5.
+- **Test:** `history/importer_alias_list_fails_during_upgrade.py`.
+
+Open.
