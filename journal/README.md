@@ -183,7 +183,7 @@ Each patch applies to the commit that it or its entry names.
 - [A session showed a folder that an undo had created again as empty (client-2)](bugs/client-2-replaced-folder-stays-empty.md)
 - [client-3, relay-2 and client-4: the socketmap's answer differed from that of RCPT](bugs/client-3-4-socketmap-differs-from-rcpt.md)
 - [client-5: an invalid header name refused a user's whole script](bugs/client-5-invalid-header-name.md)
-- [client-6, client-7: `SEARCH` and `*` miss a new message, and folder names are not normalized (open)](bugs/client-6-7-unannounced-messages-and-folder-names.md)
+- [client-6, client-7: `SEARCH` and `*` miss a new message, and folder names are not normalized](bugs/client-6-7-unannounced-messages-and-folder-names.md)
 - [`SEARCH` and `*` ignored new mail, and folder names were not NFC (client-6, client-7)](bugs/client-6-7-unannounced-messages-and-nfc.md)
 - [client-8: a failed script tracked its `duplicate` id](bugs/client-8-failed-script-tracks-id.md)
 - [With a full spool disk, reads of a large email closed the connection (clients-5)](bugs/clients-5-full-spool-closes-reads.md)
@@ -515,7 +515,7 @@ Each patch applies to the commit that it or its entry names.
 - [serve-1: over SMTP, a partly refused email got no reply on its retries](bugs/serve-1-partial-refusal-never-finishes.md)
 - [serve-2: a rehash ended a session that had logged in during an upgrade](bugs/serve-2-rehash-ends-session.md)
 - [session-1, W17: only the sample could show that a rescore differed from a scan](bugs/session-1-rescore-ignores-rule-file.md)
-- [session-2: a queued UID range is dropped on a connection that was never told of its last UID (open)](bugs/session-2-range-of-unannounced-uids.md)
+- [session-2: a queued UID range is dropped on a connection that was never told of its last UID](bugs/session-2-range-of-unannounced-uids.md)
 - [session-3: `undo verify` fails after the forward of a sender's repeat is refused](bugs/session-3-refused-forward-of-repeat.md)
 - [session-4: Postfix refuses all mail for an address with the Armenian letter U+0587](bugs/session-4-postfix-refuses-armenian-address.md)
 - [session-5: a rescan's late forward is sent as spam](bugs/session-5-late-forward-keeps-spam-field.md)
@@ -589,7 +589,7 @@ Each patch applies to the commit that it or its entry names.
 - [vault-7: a backup of a quiet shard restored to replicas that never served](bugs/vault-7-restored-quiet-shard.md)
 - [A gap shortened the stages that were committed after it (vault-9, quorum-4)](bugs/vault-9-quorum-4-gap-shortens-later-stages.md)
 - [verdict-1: a new email is discarded or rejected as of an earlier one's time](bugs/verdict-1-new-email-gets-earlier-discard.md)
-- [verdict-2: a rescore keeps the faulty value of a map that was downloaded but not yet loaded (open)](bugs/verdict-2-rescore-keeps-value-of-unloaded-map.md)
+- [verdict-2: a rescore keeps the faulty value of a map that was downloaded but not yet loaded](bugs/verdict-2-rescore-keeps-value-of-unloaded-map.md)
 - [verify-memory and cutover-caps: limits of very large mailboxes (open)](bugs/verify-memory-and-cutover-caps.md)
 - [voter-1: a resumed shard waited without end for an undo that it had refused](bugs/voter-1-catch-up-awaits-refused-undo.md)
 - [voter-2: an undo from a snapshot that a stopped shard lacked omitted later mail](bugs/voter-2-pending-snapshot-omits-later-mail.md)

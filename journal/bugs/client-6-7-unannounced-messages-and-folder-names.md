@@ -1,6 +1,6 @@
-# client-6, client-7: `SEARCH` and `*` miss a new message, and folder names are not normalized (open)
+# client-6, client-7: `SEARCH` and `*` miss a new message, and folder names are not normalized
 
-Found by an independent tester (a model), on 0.4.0. The causes were read, not traced, and no fix was attempted.
+Found by an independent tester (a model), on 0.4.0. The causes were read, not traced. [Both are fixed](client-6-7-unannounced-messages-and-nfc.md), and the scripts below are their tests.
 
 | | client-6 | client-7 |
 | --- | --- | --- |

@@ -7,4 +7,6 @@ Cancelling only the first import removes the message in Archive. If the owner ha
 
 **Cause.** The second import matches the upload in its folder, and confirms only that email. The original has equal bytes but stays revoked, and rule 10 reinstates no revoked email.
 
-Open. `history/reader_cancelled_import_loses_original_of_upload` shows it.
+**Fix.** An import now [also confirms a client's upload](timeline-2-4-reader-1-2-confirmed-imports.md), which stands for the revoked emails with its bytes.
+
+**Tests.** `ConfirmedImportTest` and `history/reader_cancelled_import_loses_original_of_upload`.

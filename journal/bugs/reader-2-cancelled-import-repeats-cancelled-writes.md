@@ -8,4 +8,6 @@ A later undo of the first import brings back the intruder's flags or copy. It al
 **Cause.** `FamilyTimeline.confirmImport` takes the live messages at the confirmation, with the effects of cancelled verbs other than moves and deletions.
 `trackDisplacedMessages` also saves the image of a message that a cancelled `Copy` created.
 
-Open. `history/reader_cancelled_import_repeats_cancelled_writes` shows it.
+**Fix.** A confirmation now [adopts a timeline in which the import applies](timeline-2-4-reader-1-2-confirmed-imports.md), so cancelled writes stay cancelled.
+
+**Tests.** `ConfirmedImportTest` and `history/reader_cancelled_import_repeats_cancelled_writes`.

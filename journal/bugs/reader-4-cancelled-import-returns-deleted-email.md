@@ -8,4 +8,6 @@ A second import has it too, and the owner reads and deletes it. Cancelling only 
 **Cause,** by reading. In the first undo, rule 5 gives the original the id of the intruder's copy, so the `Cutover` returns another id than that in `FamilyTimeline.displacedMessages`.
 The entry stays, and `confirmImport` adds it beside the live message.
 
-Open. `history/reader_cancelled_import_returns_deleted_email` shows it.
+**Fix.** A confirmation now [adopts a timeline in which the import applies](timeline-2-4-reader-1-2-confirmed-imports.md), and adds no saved message.
+
+**Tests.** `ConfirmedImportTest` and `history/reader_cancelled_import_returns_deleted_email`.

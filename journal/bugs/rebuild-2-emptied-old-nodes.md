@@ -32,7 +32,7 @@ so on a slow machine it shows nothing. A paused leader that runs 0.2.0 itself ma
 `nonEmptyLogOfAnEarlierReleaseImpliesACommittedEntry` failed without that. The scenarios `old-leader-only` and `old-replica-only` now pass, in one run each.
 Three new clusters of three nodes, one or two of them on 0.2.0, became healthy. A log of 0.2.0 counts even if it holds no command.
 
-**Open: all three replicas run 0.2.0.** In `old-leader` and `old-replica`, the shard serves without 5 acknowledged emails.
+**A limit of 0.2.0 itself: all three replicas run it.** In `old-leader` and `old-replica`, the shard serves without 5 acknowledged emails.
 A fix needs a change to 0.2.0, because no replica of the group runs this release. The controls, in which all three run this release, pass.
 
 Release 0.4.0 lists this as a limit in the upgrade guide: no change can reach a released binary. The two scenarios now check that earlier mail stays.

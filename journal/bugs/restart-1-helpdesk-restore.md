@@ -4,4 +4,6 @@
 
 **Cause.** Since 26bfeaf4e the command first reads the feature level from `GET /cluster`, which that token may not call. `HelpdeskIT` uses the token only on the API.
 
-**Test.** `history/restart_helpdesk_cannot_run_restore`. Open.
+**Fix.** Such a token [reads the level from `GET /identity`](restore-leads-undo-helpdesk-and-restart.md).
+
+**Tests.** `CommandLineTest.helpdeskRestoreWaitsForTheUpgrade` and `history/restart_helpdesk_cannot_run_restore`.

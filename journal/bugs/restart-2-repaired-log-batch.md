@@ -4,4 +4,6 @@
 
 **Cause.** Only the pruner deletes a log batch's damage marker, so `RunAudit.hasIntactLog` counts the batch as missing until it expires.
 
-**Test.** `history/restart_repaired_log_batch_stays_a_gap`. Open.
+**Fix.** The check for returned batches [also reads the marked ones](restart-1-2-faults-of-two-fixes.md).
+
+**Tests.** `LostObjectTest.instantsReturnWithTheIntactCopyOfADamagedLogBatch` and `history/restart_repaired_log_batch_stays_a_gap`.

@@ -6,5 +6,4 @@ without it, they were in that folder and in one of their own. In sequence, eithe
 - **Cause:** `RestoreQuery.createCommand` allows a second-folder email further messages, and `RestoreCommands.restoreMessages` then ignores other folders.
   Neither checks that the same restore has added those messages.
 - **Test:** `history/runbook2_concurrent_restores_duplicate_mail.py`.
-
-Open.
+- **Fix:** A message for a second folder [ignores only the messages that its selection saw or its own restore added](rules-2-6-restore-after-undo-and-large-restores.md).

@@ -4,5 +4,4 @@ Found by an independent tester (a model). The list had only the longer fault, an
 
 - **Cause:** `ShareDetector.findSteps` keeps only the strongest of the steps in one direction whose windows overlap, even if the share has returned between them.
 - **Test:** `history/runbook2_second_fault_hides_incident.py`.
-
-Open.
+- **Fix:** The search is [repeated without the buckets of the faults found](runbook2-1-to-5-incident-commands.md).

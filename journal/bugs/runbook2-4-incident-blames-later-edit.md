@@ -4,5 +4,4 @@ Found by an independent tester (a model). Its command rewound to that edit, and 
 
 - **Cause:** `Incident.findCause` takes the version nearest to the start of a bucket, although an earlier one lies after the change's `safeStartMs`.
 - **Test:** `history/runbook2_incident_blames_later_edit.py`.
-
-Open.
+- **Fix:** The command [rewinds to the first version after the change's safe start](runbook2-1-to-5-incident-commands.md).

@@ -4,5 +4,4 @@ Found by an independent tester (a model). Without `--id`, the command listed 140
 
 - **Cause:** the command sends no id with its pages, and the page token has none, so `GET /undo/unchanged` selects the default undo anew for each.
 - **Test:** `history/runbook2_unchanged_listing_switches_undo.py`.
-
-Open.
+- **Fix:** The page token [names the undo and its revision](full-3-listings-that-walk-all-mailboxes.md).

@@ -4,5 +4,4 @@ Found by an independent tester (a model). The listed command exited with 0, and 
 
 - **Cause:** `IncidentRoutes` rewinds to the filter's activation, although a repair's filter has also judged all mail since its undo's rewind point.
 - **Test:** `history/runbook2_incident_omits_range_of_faulty_repair.py`.
-
-Open.
+- **Fix:** The command [rewinds to the faulty undo's point](runbook2-1-to-5-incident-commands.md).

@@ -4,5 +4,4 @@ Found by an independent tester (a model). After a weight's incident, the draft o
 
 - **Cause:** `prepareRepair` in `incidents.js` sets `rescan`, `rescanIf` and `replacesFilter` only for a rescan, and never resets them.
 - **Test:** `operator/runbook2_console_mixes_two_incidents.py`.
-
-Open.
+- **Fix:** An incident or an event [always sets those fields](runbook2-1-to-5-incident-commands.md).

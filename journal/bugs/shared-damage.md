@@ -8,13 +8,13 @@ Seeds 3012 and 3106 in `patches/undo-speed-after-0.2.0.patch` had shown the same
 | --- | --- | --- |
 | The harness took a healthy status for the end of the fault. The status [ignores unread damage](W18-unread-damage.md), so the harness left the fault model of one damaged disk. | The fault's first version | The fault lasts until the node's scrub has completed a pass from the first row. |
 | The scrub waited 3 s after each damaged value, although a repair takes milliseconds. A shard with 30 damaged values needed over 100 s. | The same in 0.3.0 | It waits 200 ms, and doubles that up to 3 s while the same value fails. |
-| A value that no peer supplies takes its replica out of service, so one lost body stops its shard. | The same in 0.3.0 | **Open**, as `shared-damage`. |
+| A value that no peer supplies takes its replica out of service, so one lost body stops its shard. | The same in 0.3.0 | [Fixed later](shared-damage-placeholder.md): the leader logs a placeholder, and the shard serves on. |
 
 The manual promised that all other mail stays available. That holds only for a mismatch of the end-to-end digest, whose stored
-bytes pass their checksum. It now describes both cases. `bug-tests/recovery/body_damaged_on_all_replicas_stops_shard.py` shows the
-stop on both releases, and that `cluster force-recover` then returns another mailbox's mail and replaces the body.
+bytes pass their checksum. It was corrected to describe both cases. `bug-tests/recovery/body_damaged_on_all_replicas_stops_shard.py` showed the
+stop on both releases, and is now the test of the placeholder.
 
-**Why the stop stays.** A failed repair does not prove that no copy exists: a peer may be down or slow, and the log may hold the value.
+**Why the stop stayed at first.** A failed repair does not prove that no copy exists: a peer may be down or slow, and the log may hold the value.
 Compaction, checkpoints, downloads and the comparison of replicas read the value too. Serving without it needs a logged command
 that declares it lost, which is a change of the format and of the recovery.
 
