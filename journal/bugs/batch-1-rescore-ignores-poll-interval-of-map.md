@@ -5,5 +5,7 @@
   a `timeout` above `map_watch_interval`.
 - **Cause:** `rules.lua` computes `max_map_load_seconds` from `map_watch_interval` alone, but a worker checks such a map at the map's own interval.
 - **Test:** `history/batch_rescore_ignores_poll_interval_of_map.py`.
-
-Open.
+- **Fix:** the margin uses the longest of `map_watch_interval` and each `timeout`, `poll`, `poll_time` or `watch_interval` beside a URL in the configuration.
+  It applies to all maps, because rspamd rewrites their URIs, and a failed match would give a wrong result. There is no Java test, which would have to wait for the margin.
+- **Cost:** after a change of any map, the mail of two such intervals is scanned.
+- **Not covered:** an interval that only a site's Lua code passes to `add_map`. The guide says so.

@@ -12,9 +12,12 @@ local POLL_INTERVAL_SECONDS = 1
 local MTIME_RESOLUTION_SECONDS = 2
 local MAP_NAME_LENGTH = 40
 
--- A worker checks a map at least every two `map_watch_interval`s, or every 6 s if that is longer.
+-- A worker checks a map at least every two poll intervals, or every 6 s if that is longer.
 local DEFAULT_WATCH_INTERVAL_SECONDS = 300
 local MAP_LOAD_MARGIN_SECONDS = 10
+
+-- These keys in a map's definition override `map_watch_interval`.
+local MAP_INTERVAL_KEYS = { 'poll', 'poll_time', 'timeout', 'watch_interval' }
 
 -- The maps of the stock configuration change daily, so with them nearly no email could be rescored.
 local PUBLIC_MAP_DOMAINS = { 'openphish.com', 'phishtank.com', 'rspamd.com' }
@@ -106,6 +109,25 @@ local function hash_loaded_rules()
   return hash_lines(lines)
 end
 
+-- Returns the longest poll interval of the maps that `section` defines, or 0. rspamd's map objects omit theirs.
+local function find_max_poll_seconds(section)
+  local max_seconds = 0
+  if section.url or section.urls or section.upstreams then
+    for _, key in ipairs(MAP_INTERVAL_KEYS) do
+      -- A repeated key yields an array.
+      for _, value in ipairs(type(section[key]) == 'table' and section[key] or { section[key] }) do
+        max_seconds = math.max(max_seconds, tonumber(value) or 0)
+      end
+    end
+  end
+  for _, child in pairs(section) do
+    if type(child) == 'table' then
+      max_seconds = math.max(max_seconds, find_max_poll_seconds(child))
+    end
+  end
+  return max_seconds
+end
+
 local max_map_load_seconds, map_cache_directory
 local map_files_by_path = {}
 
@@ -170,7 +192,8 @@ end
 configuration.add_on_load(function(event_base, worker)
   local options = rspamd_config:get_all_opt('options') or {}
   local watch_interval_seconds = tonumber(options.map_watch_interval) or DEFAULT_WATCH_INTERVAL_SECONDS
-  max_map_load_seconds = 2 * watch_interval_seconds + MAP_LOAD_MARGIN_SECONDS
+  local max_poll_seconds = math.max(watch_interval_seconds, find_max_poll_seconds(rspamd_config:get_ucl()))
+  max_map_load_seconds = 2 * max_poll_seconds + MAP_LOAD_MARGIN_SECONDS
   map_cache_directory = options.maps_cache_dir or rspamd_paths.DBDIR
   loaded_rules_hash = hash_loaded_rules()
   if worker and worker:is_scanner() then
