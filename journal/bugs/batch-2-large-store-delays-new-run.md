@@ -6,5 +6,5 @@
 - **Cause:** the marker starts an audit, but `RunAudit.auditRun` checks the log only up to the index of the previous audit. The next one follows after
   10 s for each 1,000 objects.
 - **Test:** `history/batch_large_store_delays_new_run.py`.
-
-Open.
+- **Fix:** the audit also checks up to the highest marked index of its run. `LostObjectTest.markedBatchEndsItsRunBeforeTheNextRegularAudit` fails without that.
+- **Not covered:** `backup create` does not mark a batch that is missing, because the store may list it with a delay. It confirms nothing until a regular audit, or `backup verify`, has found the hole.

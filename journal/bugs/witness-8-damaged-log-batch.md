@@ -17,7 +17,8 @@ The verification therefore reads those batches too. That left two faults, which 
 Both scenarios failed on real processes before the fix.
 
 **What no check can give.** A store can damage an object after its last read, so a confirmation holds for the time of the reading. `backup create` reads no blocks, which would be the whole backup; the scrub and `backup verify` do.
-It stops reading after a minute, with a warning: a day's log of 64 busy shards has 1.8 million batches, and an existing script's `--max-wait` would expire. The status learns of a marker with the leader's next check, about 10 s later.
+It first stopped reading after a minute and succeeded with a warning, which confirmed unread batches. Now it succeeds only after the whole reading, and prints the instant that it has read.
+A day's log of 64 busy shards has 1.8 million batches, an estimated hour at 30 ms a read, so only an explicit `--max-wait` ends the reading. The node stops it after a minute without a poll. The status learns of a marker with the leader's next check, about 10 s later.
 
 **Rejected.** Reading a batch back in the upload's own thread halves its rate, and a slow upload causes gaps. Computing the gaps in `backup status` lists up to 30 days of log for each poll.
 

@@ -449,7 +449,7 @@ paths:
       summary: The instants that the backup can restore
       parameters:
         - {name: from, in: query, schema: {type: string}, description: The id of another cluster's backup}
-        - {name: job, in: query, schema: {type: string}, description: "A random id. Once the backup has an instant later than `after`, its log batches are read for up to a minute. Repeat the request with the id while `log_verification` is `running`, and with a new one if it is `damaged`."}
+        - {name: job, in: query, schema: {type: string}, description: "A random id. Once the backup has an instant later than `after`, its log batches are read. Repeat the request with the id while `log_verification` is `running`, and with a new one if it is `damaged`, or `timed_out` after a minute without a request."}
         - {name: after, in: query, schema: {type: string}, description: An RFC 3339 time. `job` needs it.}
       responses:
         "200":
@@ -512,7 +512,7 @@ paths:
           description: OK
           content:
             application/json:
-              schema: {properties: {running: {type: boolean}, done_bytes: {type: integer}, total_bytes: {type: integer}, id: {type: string}, from: {type: string}, time: {type: string}}}
+              schema: {properties: {running: {type: boolean}, done_bytes: {type: integer}, total_bytes: {type: integer}, id: {type: string}, from: {type: string}, time: {type: string}, log_index: {type: integer, description: The last applied entry of the shard}}}
   /api/v1/backup/copies/{id}:
     delete:
       summary: Delete a copy, which otherwise goes after 10 minutes without a read

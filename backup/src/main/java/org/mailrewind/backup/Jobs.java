@@ -49,6 +49,12 @@ public final class Jobs<T> {
         }
     }
 
+    /** Returns whether no client has polled the job with {@code key} within {@code timeout}. */
+    public synchronized boolean isIdle(String key, Duration timeout) {
+        Job<T> job = jobsByKey.get(key);
+        return job == null || System.nanoTime() - job.lastPollNanos > timeout.toNanos();
+    }
+
     private synchronized Job<T> findOrStartJob(String key, String clientId, Task<T> task) {
         jobsByKey
                 .values()

@@ -37,7 +37,7 @@ import org.mailrewind.model.Address;
 
 /** The backup's status, its verification and its restores. They work on a node that has no cluster. */
 public final class BackupRoutes {
-    private static final Duration LOG_VERIFICATION_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration LOG_VERIFICATION_IDLE_TIMEOUT = Duration.ofMinutes(1);
 
     private final Backend backend;
     private final StorageAgent agent;
@@ -122,10 +122,10 @@ public final class BackupRoutes {
     }
 
     private JsonNode pollLogVerification(String jobId, long timeMs) throws InterruptedException, ExecutionException {
-        ObjectNode result = jobs.pollJob("verify log " + jobId, jobId, _ -> {
-                    long deadlineNanos = System.nanoTime() + LOG_VERIFICATION_TIMEOUT.toNanos();
+        String key = "verify log " + jobId;
+        ObjectNode result = jobs.pollJob(key, jobId, _ -> {
                     LogVerification.Result state =
-                            getService().verifyLog(timeMs, () -> System.nanoTime() - deadlineNanos >= 0);
+                            getService().verifyLog(timeMs, () -> jobs.isIdle(key, LOG_VERIFICATION_IDLE_TIMEOUT));
                     return Json.createObject()
                             .put("state", state.name().toLowerCase(Locale.ROOT))
                             .put("time", Names.formatTime(timeMs));
@@ -204,7 +204,8 @@ public final class BackupRoutes {
             return Json.createObject()
                     .put("id", id)
                     .put("from", copy.getSourceId())
-                    .put("time", Names.formatTime(copy.getTimeMs()));
+                    .put("time", Names.formatTime(copy.getTimeMs()))
+                    .put("log_index", copy.getLogIndex());
         });
     }
 

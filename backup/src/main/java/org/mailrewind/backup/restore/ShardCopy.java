@@ -30,6 +30,7 @@ public final class ShardCopy implements AutoCloseable {
     private final StoppedReplica replica;
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
     private volatile long lastReadNanos = System.nanoTime();
+    private volatile long logIndex;
     private boolean isClosed;
 
     private ShardCopy(String sourceId, long timeMs, Path directory, StoppedReplica replica) {
@@ -58,7 +59,7 @@ public final class ShardCopy implements AutoCloseable {
                 directory,
                 shards.openShardCopy(directory.resolve("state")));
         try {
-            GroupReplay.replayWithFallback(sources, source -> {
+            copy.logIndex = GroupReplay.replayWithFallback(sources, source -> {
                 AtomicLong doneBytes = new AtomicLong();
                 return new GroupReplay(backup, source, timeMs, sizeBytes -> {
                             checkDiskSpace(raft, sizeBytes);
@@ -93,6 +94,11 @@ public final class ShardCopy implements AutoCloseable {
 
     public long getTimeMs() {
         return timeMs;
+    }
+
+    /** Returns the index up to which the log was applied. Without {@code timeMs}, entries after {@link #getTimeMs} can be among them. */
+    public long getLogIndex() {
+        return logIndex;
     }
 
     public long getIdleNanos() {

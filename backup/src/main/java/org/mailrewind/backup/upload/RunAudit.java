@@ -35,7 +35,7 @@ final class RunAudit {
      */
     static int auditRun(LeaderTerm leader, OpenRun open, Function<Set<String>, List<String>> blockSelector) {
         GroupBackup backup = leader.backup();
-        long lastIndex = open.advanceAuditedIndex();
+        long auditedIndex = open.advanceAuditedIndex();
         Run run = open.getRun();
         if (run.getCheckpointsCount() == 0) {
             return 0;
@@ -68,6 +68,11 @@ final class RunAudit {
             return builder;
         });
         Set<LogRange> ranges = listIntactRanges(backup, run, start.getIndex(), markers);
+        // A marked batch is not merely listed with a delay, so it counts even if it follows auditedIndex.
+        long lastIndex = markers.getRanges(run.getId()).stream()
+                .filter(range -> range.firstIndex() <= run.getLastIndex())
+                .mapToLong(range -> Math.min(range.lastIndex(), run.getLastIndex()))
+                .reduce(auditedIndex, Math::max);
         List<LogRange> needed = LogCoverage.selectRanges(ranges, start.getIndex(), lastIndex);
         if (!ranges.containsAll(needed)) {
             LOG.warn(

@@ -296,6 +296,22 @@ final class LostObjectTest extends StoreFixture {
         assertRestores(laterMs);
     }
 
+    @Test
+    void markedBatchEndsItsRunBeforeTheNextRegularAudit() throws IOException {
+        runCycles(3);
+        String blockName = store.listNames("/blocks/").getFirst();
+        String prefix = blockName.substring(0, blockName.lastIndexOf('/') + 1);
+        for (int index = 0; index < 20_000; index++) {
+            store.objects().put(prefix + "%040x-999".formatted(index), new byte[0]);
+        }
+        runCycles(2);
+        long timeMs = runCycles(1);
+        damageObjects(List.of(store.listNames("/log/").getLast()));
+        assertThat(verifyLog(timeMs)).isEqualTo(LogVerification.Result.DAMAGED);
+
+        assertRestores(runCycles(4));
+    }
+
     private LogVerification.Result verifyLog(long timeMs) {
         return LogVerification.verifyLog(backup, timeMs, GroupBackup::putDamageMarker, () -> false);
     }

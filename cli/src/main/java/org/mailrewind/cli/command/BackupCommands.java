@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,6 +36,7 @@ final class BackupCommands extends BaseCommand {
     private static final String FROM_DESCRIPTION =
             "The id of a backup. Default: this cluster's own or, on empty nodes, the only one at backup.url.";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration DEFAULT_MAX_WAIT = Duration.ofMinutes(10);
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
 
     @Command(name = "status", description = "Show the range of instants that can be restored, and its gaps.")
@@ -65,11 +67,12 @@ final class BackupCommands extends BaseCommand {
             @Option(
                             names = "--max-wait",
                             paramLabel = "DURATION",
-                            defaultValue = "10m",
-                            description = "Fail after this time. Default: 10m.")
+                            description = "Fail after this time. Default: 10m, or until the log has been read back.")
+                    @Nullable
                     Duration maxWait)
             throws IOException, InterruptedException {
-        long deadlineNanos = System.nanoTime() + maxWait.toNanos();
+        long deadlineNanos = System.nanoTime()
+                + Objects.requireNonNullElse(maxWait, DEFAULT_MAX_WAIT).toNanos();
         ObjectNode status = getClient().get(Resource.of("backup"));
         Instant requiredEnd = getLatestLeaderTime(status);
         String jobId = UUID.randomUUID().toString();
@@ -85,26 +88,26 @@ final class BackupCommands extends BaseCommand {
             boolean isOverdue = System.nanoTime() - deadlineNanos >= 0;
             // The state is empty for a node of release 0.4.0, which does not read the log.
             String logState = status.path("log_verification").path("state").asText();
-            if (logState.equals("damaged")) {
-                hasFoundDamage = true;
+            boolean isReading = logState.equals("running");
+            if (logState.equals("damaged") || logState.equals("timed_out")) {
+                hasFoundDamage |= logState.equals("damaged");
                 jobId = UUID.randomUUID().toString();
-            } else if (isComplete(status, requiredEnd)
-                    && (!logState.equals("running") || (isOverdue && !hasFoundDamage))) {
-                if (logState.equals("running") || logState.equals("timed_out")) {
-                    getErrorOutput()
-                            .println("Warning: the log since the latest checkpoints was read back only in part;"
-                                    + " `backup verify` reads all of it.");
-                }
-                printResult(status.set("time", status.get("end")), BackupCommands::formatStatus);
+            } else if (!isReading && isComplete(status, requiredEnd)) {
+                // The range can have grown since its log was read.
+                String time = status.path("log_verification")
+                        .path("time")
+                        .asText(status.path("end").asText());
+                printResult(
+                        status.put("time", time), result -> formatStatus(result) + "\nConfirmed as of " + time + ".");
                 return;
             }
-            if (isOverdue) {
-                throw new IOException(
-                        "the backup has not caught up within --max-wait; see `cluster status` and `backup status`"
-                                + (hasFoundDamage
-                                        ? "; a log batch is missing or damaged, and `backup verify` names it"
-                                        : "")
-                                + formatBackupWarnings());
+            // The reading is finite, and a large cluster's can exceed DEFAULT_MAX_WAIT.
+            if (isOverdue && (maxWait != null || !isReading)) {
+                throw new IOException((isReading || logState.equals("timed_out")
+                                ? "the backup's log has not been read back within --max-wait"
+                                : "the backup has not caught up within --max-wait; see `cluster status` and `backup status`")
+                        + (hasFoundDamage ? "; a log batch is missing or damaged, and `backup verify` names it" : "")
+                        + formatBackupWarnings());
             }
         }
     }
@@ -219,9 +222,17 @@ final class BackupCommands extends BaseCommand {
     }
 
     private int exportMailbox(ObjectNode body, String mailbox, Path maildir) throws IOException, InterruptedException {
-        String label = body.put("mailbox", mailbox).toString();
-        // An export updates its directory, which would take a newer one back to the backup's instant.
-        if (Files.isDirectory(maildir) && !MaildirExporter.isUnfinished(maildir, label)) {
+        String options = body.put("mailbox", mailbox).toString();
+        boolean hasTimeOption = body.hasNonNull("at");
+        // The label's lines are the options, the copy's instant and its log index.
+        String previousLabel = MaildirExporter.readUnfinishedLabel(maildir);
+        List<String> labelLines = previousLabel.lines().toList();
+        boolean isResumed = labelLines.size() == 3 && labelLines.getFirst().equals(options);
+        if (isResumed) {
+            // An export deletes no file, so a later instant would be mixed with the first one.
+            body.put("at", labelLines.get(1));
+        } else if (Files.isDirectory(maildir)) {
+            // An export updates its directory, which would take a newer one back to the backup's instant.
             try (Stream<Path> entries = Files.list(maildir)) {
                 if (entries.findAny().isPresent()) {
                     throw new IOException(
@@ -232,8 +243,15 @@ final class BackupCommands extends BaseCommand {
         }
         ObjectNode copy = runJob(Resource.of("backup", "copies"), body);
         String id = copy.path("id").asText();
+        String label = options + "\n" + copy.path("time").asText() + "\n"
+                + copy.path("log_index").asLong();
         ObjectNode result;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
+            // Without --at, the first copy can include log entries that follow its instant.
+            if (isResumed && !hasTimeOption && !label.equals(previousLabel)) {
+                throw new IOException("the interrupted restore in " + maildir + " can have changes from after "
+                        + copy.path("time").asText() + "; --maildir must name a new directory");
+            }
             AdminClient client = getClient().withParameter("backup_copy", id);
             if (client.get(Resource.of("mailboxes", mailbox)).path("deleted").asBoolean()) {
                 throw new IOException("the mailbox " + mailbox + " was deleted before "

@@ -77,7 +77,7 @@ public final class MaildirExporter {
         return exportMailbox(root, "");
     }
 
-    /** {@link #isUnfinished} recognizes {@code label} until this export has succeeded, or another one has begun. */
+    /** {@link #readUnfinishedLabel} returns {@code label} until this export has succeeded, or another one has begun. */
     public ObjectNode exportMailbox(Path root, String label) throws IOException, InterruptedException {
         JsonNode initialMailbox = listing.fetchMailbox();
         createPrivateDirectory(root);
@@ -96,10 +96,10 @@ public final class MaildirExporter {
         }
     }
 
-    /** Returns whether the latest export to {@code root} had the non-empty {@code label}, and has not succeeded. */
-    public static boolean isUnfinished(Path root, String label) throws IOException {
+    /** Returns the label of the latest export to {@code root} unless it has succeeded, or else the empty string. */
+    public static String readUnfinishedLabel(Path root) throws IOException {
         Path lockFile = root.resolve(MaildirFormat.LOCK_FILE);
-        return Files.isRegularFile(lockFile) && Files.readString(lockFile).equals(label);
+        return Files.isRegularFile(lockFile) ? Files.readString(lockFile) : "";
     }
 
     private ObjectNode writeMailbox(Path root, JsonNode initialMailbox) throws IOException, InterruptedException {

@@ -134,10 +134,26 @@ class CommandLineTest {
         assertThat(errorOutput.toString()).contains(isAccepted ? "the copy has begun" : "is not empty");
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', 7, the export has begun", "'', 6, new directory", "--at 1d, 6, the export has begun"})
+    void repeatedRestoreOfAMailboxKeepsItsInstant(String timeOption, int logIndex, String expectedError) {
+        String command = "backup restore --mailbox a@b --maildir " + directory.resolve("maildir") + " " + timeOption;
+        interruptExport(command);
+        requests.clear();
+
+        addReply(200, "{'running': false, 'id': 'c2', 'time': '2027-01-01T10:00:00Z', 'log_index': " + logIndex + "}");
+        addReply(200, "{'deleted': false}");
+        addReply(409, "{'error': 'the export has begun'}");
+        addReply(200, "{}");
+        assertThat(execute(command.split(" "))).isEqualTo(1);
+        assertThat(requests.getFirst().body()).contains("\"at\":\"2027-01-01T10:00:00Z\"");
+        assertThat(errorOutput.toString()).contains(expectedError);
+    }
+
     /** Fails the first request that follows the creation of the directory. */
     private void interruptExport(String command) {
         if (command.startsWith("backup")) {
-            addReply(200, "{'running': false, 'id': 'c1', 'time': '2027-01-01T10:00:00Z'}");
+            addReply(200, "{'running': false, 'id': 'c1', 'time': '2027-01-01T10:00:00Z', 'log_index': 7}");
             addReply(200, "{'deleted': false}");
         }
         addReply(200, "{'address': 'a@b'}");
@@ -258,6 +274,29 @@ class CommandLineTest {
                 "{'time': '2027-01-01T10:00:29Z', 'end': '2027-01-01T10:00:28Z', 'log_verification': {'state': 'intact'}}");
         assertThat(execute("backup", "create", "--json")).isZero();
         assertThat(parseOutput().get("time").asText()).isEqualTo("2027-01-01T10:00:28Z");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"running", "timed_out"})
+    void backupCreateFailsIfTheLogIsUnreadAtMaxWait(String state) {
+        addReply(200, "{'time': '2027-01-01T10:00:00Z', 'end': '2027-01-01T09:59:59Z'}");
+        addReply(
+                200,
+                "{'time': '2027-01-01T10:00:09Z', 'end': '2027-01-01T10:00:08Z', 'log_verification': {'state': '"
+                        + state + "'}}");
+        addReply(200, "{}");
+        assertThat(execute("backup", "create", "--max-wait", "0s")).isEqualTo(1);
+        assertThat(errorOutput.toString()).contains("not been read back within --max-wait");
+    }
+
+    @Test
+    void backupCreateReportsTheInstantWhoseLogWasRead() throws IOException {
+        addReply(200, "{'time': '2027-01-01T10:00:00Z', 'end': '2027-01-01T09:59:59Z'}");
+        addReply(
+                200,
+                "{'time': '2027-01-01T10:00:29Z', 'end': '2027-01-01T10:00:28Z', 'log_verification': {'state': 'intact', 'time': '2027-01-01T10:00:03Z'}}");
+        assertThat(execute("backup", "create", "--json")).isZero();
+        assertThat(parseOutput().get("time").asText()).isEqualTo("2027-01-01T10:00:03Z");
     }
 
     @Test
