@@ -5,4 +5,7 @@
 - **Cause:** `MailboxRoutes.listAliases` sends `aliases_only` below feature level 5.
 - **Test:** `history/importer_alias_list_fails_during_upgrade.py`.
 
-Open.
+**Fix.** The route omits the field below level 5, and filters the accounts itself. `mailbox create` sent the same request for a reused address.
+Only the script tests it, because it needs a node of 0.4.0.
+
+By reading, the other new fields of requests to shards are removed from writes by `ShardClient`, or are sent only at level 5.

@@ -43,6 +43,7 @@ import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.security.PasswordHashes;
 
 /** Accounts, aliases and histories. These go to the shards directly, where a repeated request has no effect. */
@@ -240,9 +241,11 @@ public record MailboxRoutes(Backend backend) {
     /** Reads all shards in parallel, and sorts the aliases by address. */
     private List<Account> listAliases() {
         List<Account> aliases = new ArrayList<>();
+        // A leader on release 0.4.0 refuses aliases_only.
+        boolean aliasesOnly = backend.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5);
         backend.scanEveryShard(
                 ControlRequest.newBuilder()
-                        .setListAccounts(ListAccounts.newBuilder().setAliasesOnly(true)),
+                        .setListAccounts(ListAccounts.newBuilder().setAliasesOnly(aliasesOnly)),
                 page -> page.getAccountsList().stream()
                         .filter(account -> !account.getAliasOf().isEmpty())
                         .forEach(aliases::add));
