@@ -260,6 +260,7 @@ paths:
         - {$ref: "#/components/parameters/ImportId"}
         - {name: source_id, in: query, required: true, schema: {type: string}, description: Identifies the message in its source}
         - {name: previous_source_id, in: query, schema: {type: string}, description: The `source_id` of an earlier release. It marks a repeat only if the email that was stored under it has the same bytes.}
+        - {name: confirm_only, in: query, schema: {type: integer, minimum: 0, maximum: 1}, description: "1 stores nothing, so the body can be empty. The email of `source_id` then outlasts the cancellation of the import that stored it."}
         - {name: flags, in: query, schema: {type: string}, description: "IMAP flags, separated by spaces"}
         - {name: flags_size_bytes, in: query, schema: {type: integer, maximum: 131072}, description: "Instead of `flags`, if those are too long for the request line: the body starts with this many bytes of flags"}
         - {name: internal_date, in: query, schema: {type: string}}

@@ -79,6 +79,7 @@ public final class MigrationRoutes {
                 "operation_id",
                 "source_id",
                 "previous_source_id",
+                "confirm_only",
                 "flags",
                 "flags_size_bytes",
                 "internal_date",
@@ -213,6 +214,7 @@ public final class MigrationRoutes {
         ImportOptions.Builder options = ImportOptions.newBuilder()
                 .setEmailDigest(computeEmailDigest(email))
                 .setFingerprint(computeFingerprint(folder, request.getParameter("source_id")))
+                .setConfirmOnly(request.getNumber("confirm_only", 0, 1) == 1)
                 .setUid((int) request.getNumber("uid", 0, FolderNames.MAX_IMPORTED_UID));
         request.findParameter("previous_source_id")
                 .ifPresent(sourceId -> options.setPreviousFingerprint(computeFingerprint(folder, sourceId)));

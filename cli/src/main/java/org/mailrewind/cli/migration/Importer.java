@@ -308,6 +308,9 @@ public final class Importer {
         progress.updateCount("importing", importedCount + existingCount + failures.size(), totalCount);
         Item existing = matches.existing().get(message);
         if (existing != null) {
+            if (operationId != null && matches.ambiguous().contains(message) && !confirmSourceId(folder, message)) {
+                return Outcome.FAILED;
+            }
             existingCount++;
             warnOfLosses(message);
             return existing.folder().equals(folder.name()) ? Outcome.EXISTING : Outcome.MOVED;
@@ -331,20 +334,51 @@ public final class Importer {
         return outcome;
     }
 
+    /** Confirms the email that an earlier import stored for {@code message}, if any. Returns false after a failure. */
+    private boolean confirmSourceId(SourceFolder folder, SourceFolder.Message message)
+            throws IOException, InterruptedException {
+        byte[] email = readEmail(message);
+        if (email == null) {
+            return false;
+        }
+        Resource resource = getResource("messages")
+                .with("folder", folder.name())
+                .with("source_id", computeSourceId(message, email))
+                .with("confirm_only", 1);
+        try {
+            client.uploadEmail(resource, new byte[0]);
+            return true;
+        } catch (ApiException e) {
+            recordFailure(message.location(), e);
+            return false;
+        }
+    }
+
+    /** Returns null after recording a failure. */
+    private byte @Nullable [] readEmail(SourceFolder.Message message) {
+        try {
+            return message.content().readEmail();
+        } catch (IOException e) {
+            addFailure(message.location(), e.getClass() == IOException.class ? e.getMessage() : e.toString());
+            return null;
+        }
+    }
+
+    /** A file name is not unique across Maildirs, and a file may have been incomplete at an earlier run. */
+    private static String computeSourceId(SourceFolder.Message message, byte[] email) {
+        return message.origin() == SourceFolder.Origin.MBOX
+                ? message.sourceId()
+                : message.sourceId() + ":" + DigestUtils.sha256Hex(email);
+    }
+
     /** A {@code uid} of 0 requests the folder's next one. */
     private Outcome uploadMessage(SourceFolder folder, SourceFolder.Message message, long uid)
             throws IOException, InterruptedException {
-        byte[] email;
-        try {
-            email = message.content().readEmail();
-        } catch (IOException e) {
-            addFailure(message.location(), e.getClass() == IOException.class ? e.getMessage() : e.toString());
+        byte[] email = readEmail(message);
+        if (email == null) {
             return Outcome.FAILED;
         }
-        // A file name is not unique across Maildirs, and a file may have been incomplete at an earlier run.
-        String sourceId = message.origin() == SourceFolder.Origin.MBOX
-                ? message.sourceId()
-                : message.sourceId() + ":" + DigestUtils.sha256Hex(email);
+        String sourceId = computeSourceId(message, email);
         String flags = String.join(" ", message.flags());
         byte[] flagBytes = flags.getBytes(StandardCharsets.UTF_8);
         boolean hasFlagsInBody = flagBytes.length > MAX_QUERY_FLAGS_BYTES;

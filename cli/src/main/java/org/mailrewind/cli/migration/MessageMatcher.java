@@ -52,8 +52,14 @@ final class MessageMatcher {
      * @param pairedCopies for an unpaired message, the paired ones of its folder with the same bytes, of which any may
      *     be the one that is really missing. Identical messages share one queue.
      * @param superseded the outdated files whose email another file or a stored message represents
+     * @param ambiguous the paired messages whose bytes an unpaired email has too, which may be the one that an earlier
+     *     import stored for them
      */
-    record Matches(Map<Message, Item> existing, Map<Message, Deque<Message>> pairedCopies, Set<Message> superseded) {}
+    record Matches(
+            Map<Message, Item> existing,
+            Map<Message, Deque<Message>> pairedCopies,
+            Set<Message> superseded,
+            Set<Message> ambiguous) {}
 
     private MessageMatcher() {}
 
@@ -68,18 +74,16 @@ final class MessageMatcher {
             List<SourceFolder> folders, Set<String> usedFolders, MailboxInventory inventory, Confirmer confirmer)
             throws IOException, InterruptedException {
         List<Source> sources = readSources(folders, usedFolders);
-        Set<String> sourceFolders = collectValues(sources, Item::folder);
         Set<Long> sizes = collectValues(sources, Item::sizeBytes);
-        boolean isExport = sources.stream().anyMatch(source -> source.message().exportedEmailId() != null);
-        Map<Item, String> digests = inventory.fetchDigests(
-                folder -> isExport || sourceFolders.contains(folder), item -> sizes.contains(item.sizeBytes()));
+        Map<Item, String> digests =
+                inventory.fetchDigests(_ -> !sources.isEmpty(), item -> sizes.contains(item.sizeBytes()));
         Set<Key> outdatedEmails = sources.stream()
                 .filter(source -> source.message().origin().isOutdated())
                 .map(source -> new Key(source.item().dateSeconds(), source.digest()))
                 .collect(Collectors.toSet());
         Set<Item> confirmedItems = new HashSet<>();
         while (true) {
-            Matches matches = computeMatches(sources, new LinkedHashMap<>(digests));
+            Matches matches = computeMatches(sources, digests);
             Set<Item> items = new HashSet<>(matches.existing().values());
             digests.forEach((item, digest) -> {
                 if (!item.isMarked() && outdatedEmails.contains(new Key(item.dateSeconds(), digest))) {
@@ -94,8 +98,8 @@ final class MessageMatcher {
         }
     }
 
-    /** Consumes {@code storedDigests}. */
-    private static Matches computeMatches(List<Source> sources, Map<Item, String> storedDigests) {
+    private static Matches computeMatches(List<Source> sources, Map<Item, String> digests) {
+        Map<Item, String> storedDigests = new LinkedHashMap<>(digests);
         // A client's next expunge removes a marked message, so it cannot stand for an unmarked one.
         Map<Item, String> markedDigests = new LinkedHashMap<>(storedDigests);
         markedDigests.keySet().removeIf(item -> !item.isMarked());
@@ -110,7 +114,20 @@ final class MessageMatcher {
         pairMessages(current, storedDigests, existing);
         List<Source> exact =
                 current.stream().filter(source -> !source.releasedVariant()).toList();
-        return new Matches(existing, findPairedCopies(exact, existing.keySet()), superseded);
+        return new Matches(
+                existing, findPairedCopies(exact, existing.keySet()), superseded, findAmbiguous(existing, digests));
+    }
+
+    private static Set<Message> findAmbiguous(Map<Message, Item> existing, Map<Item, String> digests) {
+        Set<String> pairedEmailIds =
+                existing.values().stream().map(Item::emailId).collect(Collectors.toSet());
+        Set<String> unpairedDigests = digests.entrySet().stream()
+                .filter(entry -> !pairedEmailIds.contains(entry.getKey().emailId()))
+                .map(Map.Entry::getValue)
+                .collect(Collectors.toSet());
+        return existing.keySet().stream()
+                .filter(message -> unpairedDigests.contains(digests.get(existing.get(message))))
+                .collect(Collectors.toSet());
     }
 
     /** Returns the outdated files whose email another file of {@code folders} represents. */

@@ -231,7 +231,8 @@ public final class EmailCommands {
                 findDuplicate(mailbox, request.getImportOptions().getFingerprint());
         boolean isAtLevel5 = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5);
         StoredMessage existing = imported != null && isAtLevel5 ? findEquivalent(imported.emailId(), command) : null;
-        if ((imported == null
+        if (!request.getImportOptions().getConfirmOnly()
+                && (imported == null
                         || (isAtLevel5 ? existing == null : canImportAgain(imported.emailId()))
                         || hasLostContent(imported.emailId(), request.getImportOptions()))
                 && !isPreviouslyImported(request.getImportOptions())) {
@@ -271,9 +272,11 @@ public final class EmailCommands {
                                 emailId, message -> isEquivalent(message, request), FamilyFinder.MAX_SCANNED_ROW_COUNT);
     }
 
-    /** A client's next expunge removes a message with \Deleted, so that cannot stand for one without the flag. */
+    /** A client's next expunge removes a message with \Deleted, so that cannot replace a new one without the flag. */
     private static boolean isEquivalent(StoredMessage message, AppendEmail request) {
-        return Flags.hasAny(request.getFlags(), Flags.DELETED) || !Flags.hasAny(message.flags(), Flags.DELETED);
+        return request.getImportOptions().getConfirmOnly()
+                || Flags.hasAny(request.getFlags(), Flags.DELETED)
+                || !Flags.hasAny(message.flags(), Flags.DELETED);
     }
 
     /** An earlier release's fingerprint does not cover all bytes, so it may belong to another email. */

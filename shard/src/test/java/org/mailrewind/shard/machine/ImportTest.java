@@ -76,6 +76,23 @@ class ImportTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aConfirmationStoresNoMessage(boolean wasImported) throws IOException {
+        try (TestShard shard = openShard(FeatureLevel.RELEASE_0_5)) {
+            MailboxRequest.Builder request = append("INBOX", "a");
+            request.getAppendBuilder().getImportOptionsBuilder().setFingerprint(ByteString.copyFromUtf8("file"));
+            if (wasImported) {
+                shard.write(request);
+                shard.write(addFlags(select(TestShard.INBOX, UidSet.of(1)), "\\Deleted"));
+                shard.write(expunge(select(TestShard.INBOX, UidSet.of(1))));
+            }
+            request.getAppendBuilder().getImportOptionsBuilder().setConfirmOnly(true);
+            shard.write(request);
+            assertThat(shard.listMessages("INBOX")).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"false, false, 1", "true, true, 1", "true, false, 2"})
     void aRepeatedImportRestoresAnEmailWithAPlaceholder(boolean isSalvaged, boolean isIntact, int expectedCount)
             throws IOException {

@@ -259,6 +259,36 @@ class ManageSieveIT {
     }
 
     @Test
+    void laterImportConfirmsTheEmailsOfEqualFilesThatTheOwnerHasMoved() throws Exception {
+        String email = Emails.build(user, "Shared");
+        for (String path : List.of("Maildir/cur", "Maildir/.Lists/cur")) {
+            Files.writeString(
+                    Files.createDirectories(directory.resolve(path)).resolve("1600000000.M1P1.host:2,S"), email);
+        }
+        JsonNode first = CLUSTER.run("mailbox", "import", user, "--maildir", directory + "/Maildir");
+        try (MailClient client = CLUSTER.login(user)) {
+            client.moveMessage("Lists", "Shared", "Archive");
+            client.moveMessage("INBOX", "Shared", "Lists");
+        }
+        JsonNode second = CLUSTER.run("mailbox", "import", user, "--maildir", directory + "/Maildir");
+        assertThat(second.get("existing").asInt()).isEqualTo(2);
+
+        CLUSTER.run(
+                "undo",
+                "run",
+                "--yes",
+                "--to",
+                first.get("rewind_point").asText(),
+                "--cancel-operation",
+                first.get("operation_id").asText());
+
+        try (MailClient client = CLUSTER.login(user)) {
+            assertThat(client.listSubjects("Archive")).containsExactly("Shared");
+            assertThat(client.listSubjects("Lists")).containsExactly("Shared");
+        }
+    }
+
+    @Test
     void traceTellsTheUsersDiscardFromTheSiteFilters() throws Exception {
         CLUSTER.run("sieve", "put", user, CLUSTER.writeFile("discard;"), "--name", "a", "--activate");
         CLUSTER.deliver(user, "Invoice");
