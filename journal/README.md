@@ -64,6 +64,7 @@ Each patch applies to the commit that it or its entry names.
 - [Marking a large folder read](design/mark-all-read.md)
 - [Native memory that RocksDB has freed](design/native-memory.md)
 - [One machine, against release 0.3.0](design/one-machine-0.4.0.md)
+- [One machine, against release 0.4.0](design/one-machine-0.5.0.md)
 - [Memory budget and admission control](design/overload.md)
 - [Packages without cycles](design/packages.md)
 - [Password hashing and login throttling](design/passwords.md)
