@@ -8,9 +8,9 @@
 
 **Fix.** `DiscardOrder` repeats the request up to 60 times, 250 ms apart, while the survivor is silent. A closed port, a damaged copy and a later command still end it at once.
 
-**Not changed.** The last probe before the erasure is still sent once, and failed for the coordinator in that run. It holds the lock that a forced recovery from this replica
-needs, so a longer wait could erase the replica that the operator has just chosen. `cluster status` names such a replica, and repeating the command discards it.
+**The last probe** before the erasure failed for the coordinator in that run. It holds the lock that a forced recovery from this replica needs, so it is not repeated.
+The replica keeps its history and starts the order again, outside the lock and with a new verification, as a repeated command would.
 
 **Cost.** If the survivor is frozen for good, the command reports the unconfirmed discard later.
 
-**Test.** `ConflictingHistoryTest.discardContinuesAfterTheSurvivorWasSilent` failed without the fix.
+**Tests.** `ConflictingHistoryTest.discardContinuesAfterTheSurvivorWasSilent` failed without the fix. `discardContinuesAfterTheSurvivorHasMissedTheLastProbe` has the last probe.

@@ -201,9 +201,11 @@ final class ReplicaSupervisor<A, R> {
         // The replicas of the old history must not elect a leader meanwhile.
         fail(RecoveryAction.KEEP_CONFLICTING_HISTORY, new IOException(leader + " leads another history"));
         // The discard proceeds if the caller cancels its future.
-        return order.awaitPreconditions()
-                .thenRun(() -> discardConflictingHistory(leaderTerm))
-                .copy();
+        return executeDiscardOrder(order).copy();
+    }
+
+    private CompletableFuture<Void> executeDiscardOrder(DiscardOrder order) {
+        return order.awaitPreconditions().thenRun(() -> discardConflictingHistory(order.getLeaderTerm()));
     }
 
     private void replaceDiscardOrder(@Nullable DiscardOrder order) {
@@ -477,6 +479,8 @@ final class ReplicaSupervisor<A, R> {
                         LOG.warn("Group {} keeps its conflicting history: the leader no longer answers", groupId);
                         neededAction.compareAndSet(action, RecoveryAction.KEEP_CONFLICTING_HISTORY);
                         attemptedAction = null;
+                        // The leader may only be paused. A wait here would block a forced recovery from this replica.
+                        var _ = executeDiscardOrder(order);
                         return false;
                     }
                     conflictingEntry = null;

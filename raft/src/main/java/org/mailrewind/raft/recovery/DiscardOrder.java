@@ -39,6 +39,10 @@ public final class DiscardOrder {
         this.safeguard = safeguard;
     }
 
+    public long getLeaderTerm() {
+        return leaderTerm;
+    }
+
     /** Completes once the replica may erase its data, and fails if the leader's copy is not intact. */
     public CompletableFuture<Void> awaitPreconditions() {
         return awaitSecondCopy()

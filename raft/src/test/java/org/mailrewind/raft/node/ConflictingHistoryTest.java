@@ -138,6 +138,27 @@ class ConflictingHistoryTest {
     }
 
     @Test
+    void discardContinuesAfterTheSurvivorHasMissedTheLastProbe() throws IOException {
+        recoverAndAppend(first, "current");
+        startAndWaitForConflict(second, "common");
+        second.state.keepFailure = new IOException("No space left on device");
+        second.group
+                .discardAfterVerification(first.address, first.group.getTerm(), DiscardSafeguard.NONE)
+                .join();
+        cluster.network.dropRequests(second.address, first.address, 0);
+        second.state.keepFailure = null;
+        waitUntil("an attempt with enough space", () -> second.state.hasKeptState);
+        assertThat(LeaderHandOver.waitUntil(() -> second.state.copyValues().isEmpty(), Duration.ofMillis(300)))
+                .as("the replica has erased its data")
+                .isFalse();
+        cluster.network.heal();
+
+        waitUntil("the erasure", () -> !second.group.hasConflictingHistory());
+        cluster.changeReplicas(List.of(first, second));
+        cluster.waitForValues("common", "current");
+    }
+
+    @Test
     void lastDiscardWaitsForASecondCopy() throws IOException {
         recoverAndAppend(first, "current");
         discardForFirst(second, DiscardSafeguard.NONE).join();
