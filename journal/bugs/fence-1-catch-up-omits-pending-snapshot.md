@@ -1,10 +1,23 @@
-# fence-1: a recovered shard never gets a pending snapshot again
+# fence-1: a recovered shard lacks a pending snapshot, and drops a lost commit that names it
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A stopped shard keeps a snapshot pending. Another shard records it, commits an undo with `--until` that snapshot, and loses both in a forced recovery.
-It does not repeat the commit, so restored mail is discarded again, while the undo is `committed` without an error. The snapshot becomes `complete`, but that shard refuses a rewind to it as reclaimed.
+**How it showed.** One shard was stopped, so a snapshot stayed pending. Another shard lost it in a forced recovery, with a commit that had it as `--until`.
+The restored email was discarded again, and the undo was `committed` without an error.
 
-**Cause.** `CatchUpTask.createRequest` sends only completed snapshots, and the running `SnapshotTask` does not ask a shard twice. The shard refuses the undo's steps, which `CatchUpTask.onRefusal` only logs.
+**Cause.** The catch-up sent only completed snapshots, and the snapshot's own task does not return to a shard that has answered. A refused step was only logged.
 
-**Test.** `history/fence_catch_up_omits_pending_snapshot`. Open.
+**Fix,** from feature level 5.
+
+- The catch-up includes pending snapshots. One that was accepted after the last gap gets the position of its time, so that it follows the verbs before it.
+- A lost commit that the shard refuses, or repeats without some mailboxes, is added to the undo's `error` and `omission`. A running commit gets a new sequence instead, so that its task asks the shard again.
+
+**Not covered.**
+
+- A shard also refuses a commit whose record has expired. A commit that began before the shard's horizon is therefore only logged.
+- The report is logged at the end of the catch-up. A change of the coordinator's leader at that moment loses it.
+- A pending snapshot that the coordinator has adopted is not sent, because its position follows another rule. A commit that needs it is reported.
+
+**Cost.** Three fields in the catch-up's messages.
+
+**Tests.** `history/fence_catch_up_omits_pending_snapshot.py`, and new cases in `CatchUpTaskTest`, `ConcurrentUndoCommandsTest` and `HistoryGapTest`. The report was not tried on real processes.

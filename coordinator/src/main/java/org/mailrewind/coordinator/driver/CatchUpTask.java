@@ -2,6 +2,7 @@ package org.mailrewind.coordinator.driver;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Snapshot;
@@ -26,6 +28,7 @@ import org.mailrewind.coordinator.state.LostOperations;
 import org.mailrewind.coordinator.state.LostUndos;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
+import org.mailrewind.model.FeatureLevel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +44,8 @@ final class CatchUpTask implements ShardTask {
 
     private static final int MAX_FILTER_COUNT = 1_000;
 
+    private static final int MAX_OMISSION_ADDRESS_COUNT = 20;
+
     private static final int WAIT_MS = 1_000;
 
     private final int shard;
@@ -55,6 +60,8 @@ final class CatchUpTask implements ShardTask {
 
     /** Only their own tasks can end these commits, and only after the catch-up, so no step may wait for them. */
     private final Set<Long> refusedCommitIds = new HashSet<>();
+
+    private final Map<Long, String> omissionsByUndo = new HashMap<>();
 
     private CatchUpStatus lastStatus = CatchUpStatus.getDefaultInstance();
 
@@ -93,8 +100,10 @@ final class CatchUpTask implements ShardTask {
                 .limit(MAX_FILTER_COUNT)
                 .forEach(filter ->
                         request.addKnownFilterVersions(filter.getScript().getVersion()));
+        // The SnapshotTask of a pending snapshot does not return to a shard that has recorded and lost it.
+        boolean includesPending = States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_5);
         state.getSnapshotsList().reversed().stream()
-                .filter(snapshot -> snapshot.getCompletedMs() != 0)
+                .filter(snapshot -> snapshot.getCompletedMs() != 0 || (includesPending && !snapshot.getIsAdopted()))
                 .limit(MAX_SNAPSHOT_COUNT)
                 .forEach(snapshot -> addSnapshot(request, state, snapshot));
         return ControlRequest.newBuilder().setCatchUp(request);
@@ -104,6 +113,9 @@ final class CatchUpTask implements ShardTask {
         States.findCreationEpoch(state, snapshot)
                 .ifPresent(epoch -> request.putSnapshotRecoveryEpochs(snapshot.getName(), epoch));
         request.putSnapshotTimesMs(snapshot.getName(), snapshot.getOrigin().getTimeMs());
+        if (snapshot.getCompletedMs() == 0) {
+            request.addPendingSnapshots(snapshot.getName());
+        }
         if (!snapshot.getIsAdopted() && snapshot.getRecoveryEpoch() != 0) {
             request.addReplacingSnapshots(snapshot.getName());
         }
@@ -174,6 +186,11 @@ final class CatchUpTask implements ShardTask {
         List<String> addresses =
                 progress.getErrorsList().stream().map(MailboxError::getAddress).toList();
         LOG.error("Shard {} cannot repeat the lost commit of undo {} for {}", shard, directive.getUndo(), addresses);
+        omissionsByUndo.putIfAbsent(
+                directive.getUndo(),
+                "shard " + shard + " has lost this commit in a recovery, and cannot repeat it for the mailboxes "
+                        + addresses.stream().limit(MAX_OMISSION_ADDRESS_COUNT).toList()
+                        + " and any others that the coordinator's log names; repair them with a new undo");
         if (!directive.getSkippedAddressesList().containsAll(addresses)) {
             UndoDirective skipping = directive.toBuilder()
                     .setSequence(progress.getSequence() + 1)
@@ -189,9 +206,28 @@ final class CatchUpTask implements ShardTask {
         LOG.warn("Shard {} refused a request that it may have lost: {}", shard, refusal.getMessage());
         LostDirectives.Step step = steps == null ? null : steps.pollFirst();
         if (step != null && LostDirectives.isCommit(step)) {
-            refusedCommitIds.add(step.directive().getUndo());
+            long undoId = step.directive().getUndo();
+            refusedCommitIds.add(undoId);
+            if (isCommitLost(undoId)) {
+                omissionsByUndo.put(
+                        undoId,
+                        "shard " + shard + " has lost this commit in a recovery, and cannot repeat it;"
+                                + " repair its mailboxes with a new undo");
+            }
         }
         return step != null ? Next.CONTINUE : Next.POLL;
+    }
+
+    /** A shard also refuses a commit that it has finished, once its record has expired. */
+    private boolean isCommitLost(long undoId) {
+        boolean isFinished = lastStatus.getUndosList().stream()
+                .anyMatch(report -> report.getUndo() == undoId
+                        && report.getStep() == UndoStep.UNDO_STEP_COMMIT
+                        && report.getSequence() == 0);
+        return !isFinished
+                && States.findUndo(environment.state().get(), undoId)
+                        .filter(undo -> undo.getCommitStartedMs() >= lastStatus.getHorizonMs())
+                        .isPresent();
     }
 
     @Override
@@ -214,7 +250,11 @@ final class CatchUpTask implements ShardTask {
                 .forEach(snapshot -> lost.removeSnapshotTimesMs(snapshot.getName())
                         .removeSnapshotRecoveryEpochs(snapshot.getName()));
         lost.clearOperations().addAllOperations(LostOperations.listLost(state, lastStatus));
+        if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_5)) {
+            lost.putAllOmissions(omissionsByUndo);
+        }
         return lost.getSnapshotTimesMsCount() > 0
+                        || lost.getOmissionsCount() > 0
                         || lost.getOperationsCount() > 0
                         || lost.getLaterFiltersCount() > 0
                         || lost.getUndosCount() > 0

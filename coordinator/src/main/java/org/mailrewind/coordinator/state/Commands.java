@@ -241,6 +241,7 @@ public final class Commands {
                 LostOperations.adoptOperations(state, shard);
                 LostUndos lostUndos = new LostUndos(state, origin);
                 lostUndos.adoptDirectives(shard.getUndosList());
+                lostUndos.recordOmissions(shard.getOmissionsMap());
                 for (FilterScript filter : shard.getLaterFiltersList()) {
                     boolean becomesActive =
                             filter.getVersion() > States.getActiveFilter(state).getVersion();

@@ -108,6 +108,30 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
         }
     }
 
+    /**
+     * Reports the lost commits that a shard could not repeat. A running commit gets a new sequence instead, so that its task
+     * asks that shard again, and reports the result.
+     */
+    void recordOmissions(Map<Long, String> omissionsByUndo) {
+        changeUndos(undo -> omissionsByUndo.containsKey(undo.getId()), undo -> {
+            String omission = omissionsByUndo.getOrDefault(undo.getId(), "");
+            if (undo.getState() != UndoState.UNDO_STATE_COMMITTING) {
+                return undo.setOmission(appendOnce(undo.getOmission(), omission))
+                        .setError(appendOnce(undo.getError(), omission));
+            }
+            return undo.getIsConcurrent() && UndoDirectives.isRunning(undo.build())
+                    ? undo.setSequence(getNextSequence(0))
+                    : undo;
+        });
+    }
+
+    private static String appendOnce(String text, String addition) {
+        if (text.contains(addition)) {
+            return text;
+        }
+        return text.isEmpty() ? addition : text + "; " + addition;
+    }
+
     /** A shard would never answer an abort or a verification whose sequence is below its own. */
     private void endReplacedSteps(long shardSequence) {
         changeUndos(

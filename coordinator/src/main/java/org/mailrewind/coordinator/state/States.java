@@ -125,7 +125,7 @@ public final class States {
         return Topologies.getFeatureLevel(state.getTopology()) == FeatureLevel.RELEASE_0_1;
     }
 
-    static boolean hasFeatureLevel(CoordinatorStateOrBuilder state, FeatureLevel level) {
+    public static boolean hasFeatureLevel(CoordinatorStateOrBuilder state, FeatureLevel level) {
         return Topologies.getFeatureLevel(state.getTopology()).isAtLeast(level);
     }
 

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.FailureCode;
@@ -101,6 +102,37 @@ class CatchUpTaskTest {
                 .containsExactly("2 UNDO_STEP_REPLAY", "2 UNDO_STEP_COMMIT", "1 UNDO_STEP_COMMIT");
     }
 
+    @Test
+    void catchUpIncludesAPendingSnapshot() {
+        state.addSnapshotsBuilder().setName("pending");
+        state.addSnapshotsBuilder().setName("complete").setCompletedMs(1);
+        reportProgress(UndoProgress.newBuilder().setDone(true));
+
+        CatchUp request = task.createRequest(0).getCatchUp();
+
+        assertThat(request.getSnapshotTimesMsMap()).containsOnlyKeys("pending", "complete");
+        assertThat(request.getPendingSnapshotsList()).containsExactly("pending");
+    }
+
+    @Test
+    void refusedCommitIsAnOmissionUnlessItsRecordMayHaveExpired() {
+        state.getUndosBuilder(0).setState(UndoState.UNDO_STATE_COMMITTED).setCommitStartedMs(999);
+        state.getUndosBuilder(1).setState(UndoState.UNDO_STATE_COMMITTED).setCommitStartedMs(1_000);
+        reportProgress(UndoProgress.newBuilder().setDone(true));
+        reportStatus(CatchUpStatus.newBuilder().setAwaitsUndos(true).setHorizonMs(1_000));
+        RefusedException refusal = new RefusedException(FailureCode.FAILURE_CODE_POINT_UNAVAILABLE, "reclaimed");
+
+        for (int step = 0; step < 4; step++) {
+            task.onRefusal(0, refusal);
+        }
+        reportStatus(CatchUpStatus.newBuilder());
+
+        assertThat(task.createResult())
+                .isNotNull()
+                .satisfies(result ->
+                        assertThat(result.getAdoptFromShard().getOmissionsMap()).containsOnlyKeys(2L));
+    }
+
     /** Returns the undo and the step of the finished directive. */
     private String finishNextStep() {
         UndoDirective directive = task.createRequest(0).getDirectUndo();
@@ -109,11 +141,11 @@ class CatchUpTaskTest {
     }
 
     private void reportLostUndos() {
-        task.onResponse(
-                0,
-                ControlResponse.newBuilder()
-                        .setCatchUp(CatchUpStatus.newBuilder().setAwaitsUndos(true))
-                        .build());
+        reportStatus(CatchUpStatus.newBuilder().setAwaitsUndos(true));
+    }
+
+    private void reportStatus(CatchUpStatus.Builder status) {
+        task.onResponse(0, ControlResponse.newBuilder().setCatchUp(status).build());
     }
 
     private void reportProgress(UndoProgress.Builder progress) {

@@ -211,6 +211,24 @@ class ConcurrentUndoCommandsTest extends CommandsFixture {
     }
 
     @Test
+    void omissionOfACatchUpRestartsARunningCommitAndIsRecordedOnceForAFinishedOne() {
+        Command.Builder report = Command.newBuilder()
+                .setAdoptFromShard(CatchUpStatus.newBuilder().putOmissions(1, "shard 0 lacks it"));
+        adoptDirectives(createLostCommit(1));
+        long sequence = getUndo().getSequence();
+
+        submit(report);
+        assertThat(getUndo().getSequence()).isGreaterThan(sequence);
+        endAllSteps();
+        assertThat(getUndo().getOmission()).isEmpty();
+
+        submit(report);
+        submit(report);
+        assertThat(getUndo().getOmission()).isEqualTo("shard 0 lacks it");
+        assertThat(getUndo().getError()).isEqualTo("shard 0 lacks it");
+    }
+
+    @Test
     void adoptedRevertWaitsForTheCommitThatItReverts() {
         adoptDirectives(
                 createLostCommit(1),

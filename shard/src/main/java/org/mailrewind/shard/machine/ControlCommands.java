@@ -33,7 +33,7 @@ import org.mailrewind.store.StoredOperation;
 /** The operator's and the coordinator's writes. */
 final class ControlCommands {
     /** Synchronized nodes' times differ by less. */
-    private static final long MAX_CLOCK_SKEW_MS = 1000;
+    static final long MAX_CLOCK_SKEW_MS = 1000;
 
     private final ShardWriter shard;
 

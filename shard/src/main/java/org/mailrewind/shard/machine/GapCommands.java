@@ -56,7 +56,7 @@ record GapCommands(ShardWriter shard) {
                     OptionalLong recoveryEpoch = request.containsSnapshotRecoveryEpochs(name)
                             ? OptionalLong.of(request.getSnapshotRecoveryEpochsOrThrow(name))
                             : OptionalLong.empty();
-                    shard.putSnapshot(name, shard.getLostPointPosition(timeMs), timeMs, recoveryEpoch);
+                    shard.putSnapshot(name, findSnapshotPosition(request, name, timeMs), timeMs, recoveryEpoch);
                 }
             });
             new ShardTransaction(shard).activateFilter(request.getActiveFilter());
@@ -64,5 +64,16 @@ record GapCommands(ShardWriter shard) {
         } else if (request.getIsComplete() || shard.getCatchUpStage() == CatchUpStage.COMPLETE) {
             shard.completeCatchUp(request.getRecoveryEpoch());
         }
+    }
+
+    /** A pending snapshot that was accepted after the last gap must follow the verbs that preceded it. */
+    private long findSnapshotPosition(CatchUp request, String name, long timeMs) {
+        long position = shard.getLostPointPosition(timeMs);
+        if (!request.getPendingSnapshotsList().contains(name)
+                || shard.findFirstGapAfter(timeMs, Long.MAX_VALUE).isPresent()) {
+            return position;
+        }
+        long latestMs = timeMs + ControlCommands.MAX_CLOCK_SKEW_MS;
+        return latestMs < shard.getHorizonMs() ? position : Math.max(position, shard.getPositionBefore(latestMs));
     }
 }

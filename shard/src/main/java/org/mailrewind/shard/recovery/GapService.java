@@ -285,6 +285,7 @@ public final class GapService {
     private static ControlResponse readStatus(ShardReader state, CatchUp request) {
         CatchUpStatus.Builder status = CatchUpStatus.newBuilder()
                 .setAwaitsUndos(state.getCatchUpStage() != CatchUpStage.COMPLETE)
+                .setHorizonMs(MailboxHorizons.findOldest(state).timeMs())
                 .setUndoSequence(UndoRows.readState(state, UndoRows.LEGACY_SLOT).getSequence());
         List<UndoState> undoStates = UndoRows.listStates(state);
         Set<Long> undosInCommitStep = undoStates.stream()

@@ -6,6 +6,7 @@ import static org.mailrewind.shard.machine.TestShard.INBOX;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +136,28 @@ class HistoryGapTest extends ShardFixture {
                         view.findFirstGapAfterFilter(version, acceptedMs, 0).isPresent())
                 .toList());
         assertThat(areLost).containsExactly(expectedLost, false);
+    }
+
+    @Test
+    void pendingSnapshotGetsTheEndOfALaterGapOrThePositionOfItsTime() {
+        long beforeGapMs = shard.timeMs;
+        shard.timeMs += 60_000;
+        recordGap(RESUMED_TERM, false);
+        long gapEndPosition = shard.read(view -> view.getLastGapEndPosition());
+        shard.deliverMany(2, "INBOX");
+        long expectedPosition = shard.read(view -> view.getPosition());
+        long afterGapMs = shard.timeMs + 60_000;
+        shard.timeMs += 120_000;
+        shard.deliverMany(1, "INBOX");
+
+        shard.control(ControlRequest.newBuilder()
+                .setCatchUp(CatchUp.newBuilder()
+                        .putSnapshotTimesMs("lost", beforeGapMs)
+                        .putSnapshotTimesMs("later", afterGapMs)
+                        .addAllPendingSnapshots(List.of("lost", "later"))));
+
+        Map<String, Long> positions = shard.read(view -> view.listSnapshotPositions());
+        assertThat(positions).isEqualTo(Map.of("lost", gapEndPosition, "later", expectedPosition));
     }
 
     @Test
