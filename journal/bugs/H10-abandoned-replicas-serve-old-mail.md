@@ -21,9 +21,12 @@ Only a lease separates them: a forced recovery would have to wait until the cont
 
 **Cost.** If one replica is down and both others restart within the 10 s before its demotion, or all three stop and one stays down, the shard waits for that replica or
 `cluster resume`, which loses nothing. So does a survivor that restarts before it has a second voter (adopted-hang). `cluster status` names the command.
+Both are open bugs, because a lease was not tried. `recovery/restarted_replicas_wait_for_missing_voter.py` shows them as expected failures.
 
 **Tests.** `recovery/abandoned_replicas_serve_old_mail.py` exited with 1 in both scenarios, and exits with 0. `RestoredDiskTest.currentDisksThatRestartTogetherWaitForTheThirdVoterOrAResume` and
 `DemotedReplicaTest.restartedSoleVoterWaitsForItsHostsOrAResume` replace the two tests that asserted the removed rules.
 
 `fault-tests/run campaign --seed 1801`, with nine kinds of restart and recovery, ran three times on a machine with a load average of 100 to 380. The first found [another bug](discard-ends-at-a-pause.md).
 A timeout ended the second before its final check. The third, with smaller mailboxes and 10 faults, violated only `AVAILABLE_DURING_UNDO`, 303 times, in an undo without a fault. The five that it printed are deliveries of 2.3 s. Their cause was not examined.
+
+`recovery/leader_change_resumes_adopted_commit.py`, which first showed adopted-hang, passed in one run after the removal. By reading, it can still time out if its restart precedes the second voter.
