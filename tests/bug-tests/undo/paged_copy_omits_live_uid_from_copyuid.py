@@ -44,9 +44,10 @@ def check(cluster: Cluster, is_control: bool) -> str | None:
             pass
         if not is_control and count_copies(observer) >= REMOVED_UID:
             raise RuntimeError("the cutover did not come between the pages of the COPY")
-    if "EXPUNGEISSUED" in str(copy.exception()):
+    if re.search(r"NO \[(EXPUNGEISSUED|INUSE)\]", str(copy.exception())):
         if count_copies(observer) != 0:
             return "the refused COPY has left messages in Archive"
+        session.execute_command("NOOP")  # NO [INUSE] does not report the cutover's expunge.
         session.execute_command(f"UID COPY 1:{LIVE_UID} Archive")
     else:
         copy.result()
