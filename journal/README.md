@@ -199,10 +199,10 @@ Each patch applies to the commit that it or its entry names.
 - [core-2: `--skip` accepted an alias or an unknown address](bugs/core-2-skip-accepts-alias.md)
 - [core-3: one shard's retention budget blocked the undo of a mailbox on another shard](bugs/core-3-scoped-undo-and-other-shards.md)
 - [core-5: a committed undo stopped the retention budget, and an idle shard reclaimed too much](bugs/core-5-budget-and-committed-undo.md)
-- [COPYUID omits a live UID that was copied (cycle-1, open)](bugs/cycle-1-copyuid-omits-live-uid.md)
-- [A deleted copy of a cancelled copy returns beside the original (cycle-2, open)](bugs/cycle-2-copy-of-cancelled-copy.md)
-- [An expunged stale copy returns beside a copy that the undo kept (cycle-3, open)](bugs/cycle-3-stale-copy-beside-kept-copy.md)
-- [A paged COPY drops `\Deleted` from a live message's copy (cycle-4, open)](bugs/cycle-4-copy-drops-deleted-flag.md)
+- [COPYUID omits a live UID that was copied (cycle-1)](bugs/cycle-1-copyuid-omits-live-uid.md)
+- [A deleted copy of a cancelled copy returns beside the original (cycle-2)](bugs/cycle-2-copy-of-cancelled-copy.md)
+- [An expunged stale copy returns beside a copy that the undo kept (cycle-3)](bugs/cycle-3-stale-copy-beside-kept-copy.md)
+- [A paged COPY drops `\Deleted` from a live message's copy (cycle-4)](bugs/cycle-4-copy-drops-deleted-flag.md)
 - [damage-1 to damage-5: the automatic placeholder destroys recoverable bytes](bugs/damage-1-to-4-placeholders.md)
 - [damaged-block: later checkpoints reused a damaged block of the backup](bugs/damaged-block-reused-by-checkpoints.md)
 - [A returned shard committed its earlier replay](bugs/degraded-1-returned-shard-commits-earlier-replay.md)
@@ -351,7 +351,7 @@ Each patch applies to the commit that it or its entry names.
 - [A retired UID shadowed the same message's live UID (model-1)](bugs/model-1-retired-uid-shadows-live-uid.md)
 - [A group's unprotected message, and two faults of retired UIDs (model-1 to model-4)](bugs/model-1-to-4-groups-and-retired-uids.md)
 - [A purge's dry run counted mail that returns instead (model-5)](bugs/model-5-dry-run-counts-returning-mail.md)
-- [A return to INBOX outlasts the revert of its repair (model-6, open)](bugs/model-6-return-outlasts-revert.md)
+- [A return to INBOX outlasts the revert of its repair (model-6)](bugs/model-6-return-outlasts-revert.md)
 - [A move by COPY ended differently from a MOVE (model-copy)](bugs/model-copy.md)
 - [A start erased a database that did not open (open-1)](bugs/open-1-corrupt-database-is-erased.md)
 - [An export omitted mail that moved during the run (operator-1)](bugs/operator-1-export-omits-moved-mail.md)

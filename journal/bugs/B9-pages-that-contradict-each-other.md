@@ -73,3 +73,35 @@ A model listed 15, and an independent tester (a model) 8 errors. Each was compar
 | The page now describes an open bug | Opened mail that is deleted by its old UID (read-returns). The changelog of 0.2.0 no longer says that a commit ends whatever users do (replay-family). |
 | Corrected | A link to rules versions; the upgrade steps for Postfix and rspamd; `operation list`; `JAVA_HOME`; Prometheus's targets; the two meanings of `--until`; the count of selected emails |
 | Corrected in `cluster status` | Lists of shards are labelled as ids. The upgrade's warning said that the rise waits for a commit, which `UpgradePlanner` does not. |
+
+## The guides on a cluster, before release 0.5.0
+
+A model that wrote none of the release followed the pages with a build of commit cc6cd2eb6: the README in a new clone and from the archive, and the guides on one machine.
+That cluster had the example configurations with less memory and 6 shards, TLS on all ports but LMTP's, the `mailrewind` user, and an address for each node.
+
+| Page | Verified by running it | Not verified |
+| --- | --- | --- |
+| README | `demo`, and "Try it by hand" | `bin/test`, the figures, limits and known issues |
+| `install.md` | The archive and all of "Install the program"; steps 1 to 4; both refusals of an unprotected port; replacing a certificate, with a mismatched key in between, and the authority; SMTP with STARTTLS, LMTP, IMAP with TLS, and the refusal of a login without it | The unit under systemd (`systemd-analyze verify` passes), a heap of 8 GiB, several machines, the PROXY protocol |
+| `undo.md` | `undo inspect`, `--unchanged`, a scope of one mailbox, `--skip` and `undo release`, a stage with its two filter versions, a wrong revision, the refusal of overlapping verdicts, pause and resume of a replayed undo | `--domain`, `--percent`, a pause during a commit, two open undos, stopped shards, oversized mailboxes |
+| `deleted-mail.md` | `mailbox deleted`, a restore with `--into` and its repeat, a helpdesk token, `--cancel-client` with a network, a purge | Most cases of the restore's table; cancelling an import or a purge; the ages of release 0.1.0 |
+| `cluster-backup.md` | With a directory: `create`, `verify`, `status`, a restore of one mailbox, and of the cluster onto emptied nodes with its undo history and new UIDVALIDITY | S3, `--at`, gaps, damaged objects, erasure, the other rows of "After a restore" |
+| `scaling.md`, `recovery.md` | A rolling restart; adding, draining and removing a node; an emptied disk; `disk mark-restored` | A second node, `disk mark-moved`, `cluster resume`, a forced recovery |
+| `backup.md`, `user-filters.md`, `notices.md` | An export, its refusal of another mailbox, an import; the `sieve` commands, and `redirect` without a relay; a domain's subject in a preview | Dovecot, ManageSieve, and the limits |
+| `benchmarks.md` | At small sizes: `bench undo` with both incidents, `merge`, `serve` with its five workloads, `re-execute`, `export`; the names of the result's fields but `read_changed` | `overload`, `commands`, the scripts in `bench/`, the Java benchmarks, and the workloads' percentages |
+
+Compared with the source only: the placement in `coordinator.md` (`PlacementPlanner`, but not the table's figures), the alerts' delays and the kinds of warning in `monitoring.md`,
+the 34 check names in `reliability.md`, and the conditions of a range's refusal in `undo-rules.md` (`WriteSet`).
+
+**Corrected.** A large `COPY` that must start again gets `NO [INUSE]` once it has run for 1.5 s during an undo, or for 2 minutes. `undo report --unchanged` reads several shards at a time, and has a column `DETAIL`.
+A restore omits notices. A session keeps 8 listings of a folder. Three kinds of warning and the delay of the `Incident` alert were missing. `cluster init` does not wait for starting nodes.
+The install guide now says what to edit, and how to run without systemd. `bench undo --realistic` with 16 mailboxes reported a duplicate: the run had 199 `BYE`s and a saturated mailbox, and the generator repeated its `COPY`s.
+
+All relative links and anchors in the repository's Markdown files resolve.
+
+**B9 stays open** for the last column above, and for these gaps of the earlier tables:
+
+- Not compared with the source: the other rules of `undo-rules.md`, the fence and log retention in `replication.md`, and the steps of an undo in `architecture.md`.
+- Not run: an upgrade by `upgrading.md`, the console in a browser, an alert that fires, an overload, the waits and evictions in `admin-api.md`, and the effect of most settings.
+- Not measured again: the erasure times and the compression in `storage.md`, the speed and memory figures in `filters.md`, `protocols.md` and `resource-limits.md`, and `sizing.md`.
+- Not checked this time: `incidents.md`, `rescan.md`, `migration.md`, `postfix-and-rspamd.md`, `outgoing-mail.md`, `what-users-see.md`, `passwords.md`, the design pages on the backup, the outbox, scan records and testing, and the two pages on performance.
