@@ -83,10 +83,11 @@ That cluster had the example configurations with less memory and 6 shards, TLS o
 | --- | --- | --- |
 | README | `demo`, and "Try it by hand" | `bin/test`, the figures, limits and known issues |
 | `install.md` | The archive and all of "Install the program"; steps 1 to 4; both refusals of an unprotected port; replacing a certificate, with a mismatched key in between, and the authority; SMTP with STARTTLS, LMTP, IMAP with TLS, and the refusal of a login without it | The unit under systemd (`systemd-analyze verify` passes), a heap of 8 GiB, several machines, the PROXY protocol |
-| `undo.md` | `undo inspect`, `--unchanged`, a scope of one mailbox, `--skip` and `undo release`, a stage with its two filter versions, a wrong revision, the refusal of overlapping verdicts, pause and resume of a replayed undo | `--domain`, `--percent`, a pause during a commit, two open undos, stopped shards, oversized mailboxes |
-| `deleted-mail.md` | `mailbox deleted`, a restore with `--into` and its repeat, a helpdesk token, `--cancel-client` with a network, a purge | Most cases of the restore's table; cancelling an import or a purge; the ages of release 0.1.0 |
+| `undo.md` | `undo inspect`, `--unchanged`, a scope of one mailbox, `--skip` and `undo release`, a stage with its two filter versions, a wrong revision, the refusal of overlapping verdicts, pause and resume of a replayed undo, `--domain`, `--percent`, two open undos | A pause during a commit, overlapping undos, stopped shards, oversized mailboxes |
+| `deleted-mail.md` | `mailbox deleted`, a restore with `--into` and its repeat, a helpdesk token, `--cancel-client` with a network, a purge, and cancelling a purge and an import | Most cases of the restore's table; the ages of release 0.1.0 |
 | `cluster-backup.md` | With a directory: `create`, `verify`, `status`, a restore of one mailbox, and of the cluster onto emptied nodes with its undo history and new UIDVALIDITY | S3, `--at`, gaps, damaged objects, erasure, the other rows of "After a restore" |
 | `scaling.md`, `recovery.md` | A rolling restart; adding, draining and removing a node; an emptied disk; `disk mark-restored` | A second node, `disk mark-moved`, `cluster resume`, a forced recovery |
+| `upgrading.md` | On a local cluster of 0.4.0: `cluster restart`, the refusal of an undo before the rise, and an undo of older history after it | The loop for several machines, traffic during the upgrade, going back, and a full stop |
 | `backup.md`, `user-filters.md`, `notices.md` | An export, its refusal of another mailbox, an import; the `sieve` commands, and `redirect` without a relay; a domain's subject in a preview | Dovecot, ManageSieve, and the limits |
 | `benchmarks.md` | At small sizes: `bench undo` with both incidents, `merge`, `serve` with its five workloads, `re-execute`, `export`; the names of the result's fields but `read_changed` | `overload`, `commands`, the scripts in `bench/`, the Java benchmarks, and the workloads' percentages |
 
@@ -102,6 +103,6 @@ All relative links and anchors in the repository's Markdown files resolve.
 **B9 stays open** for the last column above, and for these gaps of the earlier tables:
 
 - Not compared with the source: the other rules of `undo-rules.md`, the fence and log retention in `replication.md`, and the steps of an undo in `architecture.md`.
-- Not run: an upgrade by `upgrading.md`, the console in a browser, an alert that fires, an overload, the waits and evictions in `admin-api.md`, and the effect of most settings.
+- Not run: the console in a browser, an alert that fires, an overload, the waits and evictions in `admin-api.md`, and the effect of most settings.
 - Not measured again: the erasure times and the compression in `storage.md`, the speed and memory figures in `filters.md`, `protocols.md` and `resource-limits.md`, and `sizing.md`.
 - Not checked this time: `incidents.md`, `rescan.md`, `migration.md`, `postfix-and-rspamd.md`, `outgoing-mail.md`, `what-users-see.md`, `passwords.md`, the design pages on the backup, the outbox, scan records and testing, and the two pages on performance.
