@@ -18,6 +18,9 @@ The restored email was discarded again, and the undo was `committed` without an 
 - The report is logged at the end of the catch-up. A change of the coordinator's leader at that moment loses it.
 - A pending snapshot that the coordinator has adopted is not sent, because its position follows another rule. A commit that needs it is reported.
 
+**Regression, before the release.** An independent tester (a model) found by reading that `horizon_ms` was set at every feature level and logged with an adoption,
+on which a coordinator's replica of 0.4.0 would halt. It is now set from level 5 and never logged. Tests: `CatchUpTaskTest.adoptionOmitsTheHorizon`, `ForcedRecoveryTest.catchUpReportsTheHorizonOnlyFromFeatureLevel5`.
+
 **Cost.** Three fields in the catch-up's messages.
 
 **Tests.** `history/fence_catch_up_omits_pending_snapshot.py`, and new cases in `CatchUpTaskTest`, `ConcurrentUndoCommandsTest` and `HistoryGapTest`. The report was not tried on real processes.

@@ -232,7 +232,8 @@ final class CatchUpTask implements ShardTask {
 
     @Override
     public Command.@Nullable Builder createResult() {
-        CatchUpStatus.Builder lost = lastStatus.toBuilder().clearUndos().clearLaterFilters();
+        CatchUpStatus.Builder lost =
+                lastStatus.toBuilder().clearUndos().clearLaterFilters().clearHorizonMs();
         // The logged epoch rises only with the first command after a recovery.
         CoordinatorState state = environment.state().get().toBuilder()
                 .setRecoveryEpoch(recoveryEpoch)

@@ -133,6 +133,18 @@ class CatchUpTaskTest {
                         assertThat(result.getAdoptFromShard().getOmissionsMap()).containsOnlyKeys(2L));
     }
 
+    /** A replica of release 0.4.0 halts on a logged field that it does not know. */
+    @Test
+    void adoptionOmitsTheHorizon() {
+        reportProgress(UndoProgress.newBuilder().setDone(true));
+        reportStatus(CatchUpStatus.newBuilder().setHorizonMs(1_000).putSnapshotTimesMs("lost", 2_000));
+
+        assertThat(task.createResult())
+                .isNotNull()
+                .satisfies(result ->
+                        assertThat(result.getAdoptFromShard().getHorizonMs()).isZero());
+    }
+
     /** Returns the undo and the step of the finished directive. */
     private String finishNextStep() {
         UndoDirective directive = task.createRequest(0).getDirectUndo();

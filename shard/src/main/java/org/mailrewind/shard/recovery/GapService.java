@@ -282,11 +282,14 @@ public final class GapService {
         return applied.thenApplyAsync(_ -> replica.read(view -> readStatus(view, request)), pool);
     }
 
-    private static ControlResponse readStatus(ShardReader state, CatchUp request) {
+    private ControlResponse readStatus(ShardReader state, CatchUp request) {
         CatchUpStatus.Builder status = CatchUpStatus.newBuilder()
                 .setAwaitsUndos(state.getCatchUpStage() != CatchUpStage.COMPLETE)
-                .setHorizonMs(MailboxHorizons.findOldest(state).timeMs())
                 .setUndoSequence(UndoRows.readState(state, UndoRows.LEGACY_SLOT).getSequence());
+        // A coordinator's leader of release 0.4.0 would copy the field into a log entry.
+        if (replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            status.setHorizonMs(MailboxHorizons.findOldest(state).timeMs());
+        }
         List<UndoState> undoStates = UndoRows.listStates(state);
         Set<Long> undosInCommitStep = undoStates.stream()
                 .filter(last -> last.getStep() == UndoStep.UNDO_STEP_COMMIT)

@@ -6,6 +6,7 @@ import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,8 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.EmbeddedShard;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.proto.AdvanceHorizon;
+import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.store.ShardView;
 
@@ -41,6 +44,23 @@ class ForcedRecoveryTest extends UndoFixture {
         commitAfterRecovery();
 
         assertThat(hasFolder("Later")).isTrue();
+    }
+
+    /** A coordinator's leader of release 0.4.0 copies unknown fields of the status into its log. */
+    @Test
+    void catchUpReportsTheHorizonOnlyFromFeatureLevel5() {
+        featureLevel = FeatureLevel.RELEASE_0_4;
+        deliverEmail("expired");
+        clockOffset = Duration.ofHours(1);
+        deliverEmail("retained");
+        shard.submitCommand(Command.newBuilder()
+                .setAdvanceHorizon(AdvanceHorizon.newBuilder()
+                        .setElapsedMs(System.currentTimeMillis() + clockOffset.toMillis())
+                        .setWindowMs(clockOffset.toMillis() / 2)));
+
+        assertThat(requestCatchUp(false).getHorizonMs()).isZero();
+        featureLevel = FeatureLevel.RELEASE_0_5;
+        assertThat(requestCatchUp(false).getHorizonMs()).isPositive();
     }
 
     @Test
