@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.Json;
@@ -136,18 +135,25 @@ public record ClusterDirectory(Path path) {
     void removeNode(String name) throws IOException {
         Files.delete(getConfigurationFile(name));
         writeClientFile();
-        updateFrontendSeeds();
+        updateSeeds();
     }
 
-    /** A front-end finds the cluster only through its seeds. Those of a storage node identify the cluster, and stay. */
-    private void updateFrontendSeeds() throws IOException {
-        Map<Role, List<NodeConfiguration>> nodesByRole =
-                readNodes().stream().collect(Collectors.groupingBy(NodeConfiguration::role));
-        for (NodeConfiguration frontend : nodesByRole.getOrDefault(Role.FRONTEND, List.of())) {
-            Path file = getConfigurationFile(frontend.name());
+    /**
+     * A front-end finds the cluster only through its seeds. Those of a storage node identify the cluster, and stay until
+     * it is the only storage node, which would wait for every removed seed after a restart.
+     */
+    private void updateSeeds() throws IOException {
+        List<NodeConfiguration> nodes = readNodes();
+        List<NodeConfiguration> storageNodes =
+                nodes.stream().filter(node -> node.role() == Role.STORAGE).toList();
+        for (NodeConfiguration node : nodes) {
+            if (node.role() == Role.STORAGE && storageNodes.size() > 1) {
+                continue;
+            }
+            Path file = getConfigurationFile(node.name());
             ObjectNode configuration = (ObjectNode) createMapper().readTree(file.toFile());
             ArrayNode seeds = configuration.withObjectProperty("cluster").putArray("storage_nodes");
-            nodesByRole.getOrDefault(Role.STORAGE, List.of()).forEach(node -> appendSeed(seeds, node));
+            storageNodes.forEach(seed -> appendSeed(seeds, seed));
             createMapper().writeValue(file.toFile(), configuration);
         }
     }

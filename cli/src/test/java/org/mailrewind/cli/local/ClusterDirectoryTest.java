@@ -23,4 +23,20 @@ final class ClusterDirectoryTest {
                 .extracting(StorageNodeEntry::name)
                 .containsExactly("storage2");
     }
+
+    @Test
+    void storageNodeKeepsItsSeedsUntilItIsTheLastOne(@TempDir Path path) throws IOException {
+        ClusterDirectory directory = new ClusterDirectory(path);
+        directory.configureCluster(new ClusterOptions());
+
+        directory.removeNode("storage1");
+        assertThat(directory.readNodes().getFirst().cluster().storageNodes())
+                .extracting(StorageNodeEntry::name)
+                .containsExactly("storage1", "storage2", "storage3");
+
+        directory.removeNode("storage3");
+        assertThat(directory.readNodes().getFirst().cluster().storageNodes())
+                .extracting(StorageNodeEntry::name)
+                .containsExactly("storage2");
+    }
 }
