@@ -105,9 +105,10 @@ public record MessageState(
 
     /** The response gives the client the current UID. */
     public MessageState move(Folder observed, Folder destination) {
-        MessageState moved = applyWrite(observed, placement -> {
+        MessageState moved = applyWrite(observed, source -> {
+            Placement placement = getLive().hasFlag(Flag.DELETED) ? source : source.removeFlag(Flag.DELETED);
             if (isForwarded(observed)) {
-                return (destination.isJunkOrTrash() ? placement.startGuard(placement, true) : placement)
+                return (destination.isJunkOrTrash() ? placement.startGuard(source, true) : placement)
                         .moveTo(destination);
             }
             return placement

@@ -37,6 +37,13 @@ class MessageStateTest {
     }
 
     @Test
+    void moveOfReturnedMailClearsTheDeletedFlagOnBothTimelines() {
+        MessageState returned = MISFILED.addFlag(JUNK, Flag.DELETED).finishUndo(REPAIRED);
+        MessageState moved = returned.markSeen(INBOX, true).move(INBOX, Folder.ARCHIVE);
+        assertPlacement(moved.finishUndo(FAULTY), Folder.ARCHIVE, Flag.SEEN.getBit());
+    }
+
+    @Test
     void misfiledMailThatWasOpenedStaysDeleted() {
         assertPlacement(deleteFromJunk(openInJunk(MISFILED)).finishUndo(REPAIRED), NONE, 0);
     }
