@@ -24,6 +24,6 @@ and its revision; a revised repair gets 409.
 
 The script passes in each case, so it does not show the bug. At full size the limit of 32 calls applies, which bounds a response, and neither change helps.
 
-**What remains.** Neither was timed at full size. The report still replays each mailbox from its history, so it takes far longer than the undo's replay.
+**What remains.** At full size (3d2dfec82, one run, no traffic), `alias list` took under 1 s. The report printed its first row after 2 s and the last of 2,326 lines after 45 s, against 10.9 s for the undo. The report still replays each mailbox from its history, so it takes far longer than the undo's replay.
 
 **Tests.** `UndoRulesIT` and `UndoRetentionIT` check the results. `UnchangedVerdictsTest`, `CommandLineTest.listingOfUnchangedEmailsShowsItsProgress`, and `history/runbook2_unchanged_listing_switches_undo`.

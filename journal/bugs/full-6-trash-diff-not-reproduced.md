@@ -28,7 +28,8 @@ A model then read the count's code, in 0.4.0 and now, and found no fault:
 | Mail that a purge would return to its home | The dry run omits it, as documented, but so did the purge's own count. So it explains no count below that one, unless the cancellation added guards, which the runs above did not show. |
 | Arrival times | `0s` ignores them. Any other age omits the last cutovers, and 1,095 is 0.03% of that commit. |
 
-No script shows it, because no run has reproduced it.
+**At full size again** (3d2dfec82, after six undos under traffic), a purge removed 8,574,163 messages from Junk, and was cancelled at 10% and then whole. `--dry-run --older-than 0s` counted exactly 8,574,163.
+Just before it, `--older-than 10s` counted 858,533, the first stage. That run had no one-mailbox undos. full-6 has left the known issues: it did not recur at its own size, and a count with an age gives its symptom.
 
 ## trash-diff
 

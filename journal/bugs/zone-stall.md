@@ -21,7 +21,7 @@ the same order, and split again up to three times. That the full-size run had th
 | After, with the change below | 5 of 25; 0 of 20; 0 of 24 | 1.5; 1.2; 1.7 | 1.7; 1.7; 2.4 | 3; 2 |
 
 The first attempt failed because a probe from before the leader's loss could return a grant without having announced anything. A split is still possible if a vote request takes over 200 ms.
-All refusals after the fix were in the last run, which had no split, and in which a commit without a fault also had writes of 3 s. The full size was not run again.
+All refusals after the fix were in the last run, which had no split, and in which a commit without a fault also had writes of 3 s. At full size, 3d2dfec82 then had a slowest write of 1.44 s with a killed zone, and refused nothing (one run).
 
 ## Hand-overs in the commit
 

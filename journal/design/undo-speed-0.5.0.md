@@ -44,3 +44,5 @@ a tenth of the nodes at half speed? Where does the time go now? Do leaders stay 
 **Questions, written before the run.** Since the third series, the fixes have changed the elections, the requests' deadlines and when workers use `SCHED_IDLE`, and one machine suggests that the undo became 13% slower.
 How does the candidate compare with 0.4.0 on the same 40 machines, in the same five cases? Does a killed zone still stall writes for over 2 s (zone-stall)? How long do a restart of all nodes (full-2) and
 `undo report --unchanged` (full-3) take, and does a cancelled purge return every message (full-6)? None of these showed on fewer machines.
+
+[The table](where-the-time-goes-0.5.0.md#the-release-candidate) has the answers.
