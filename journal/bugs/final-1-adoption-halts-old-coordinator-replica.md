@@ -5,4 +5,4 @@
 - **Cause:** `GapService.readStatus` sets `horizon_ms` at every feature level, and `CatchUpTask.createResult` copies it into the logged command.
 - **Test:** `recovery/final_adoption_halts_old_coordinator_replica.py`.
 
-Open.
+Fixed before the release: the shard sets the field only from level 5, and the coordinator never logs it. See [fence-1](fence-1-catch-up-omits-pending-snapshot.md) for the unit tests.
