@@ -29,6 +29,7 @@ public final class GroupDirectory {
     private static final String COPIED_MARKER = "copied";
     private static final String DIVERGED_MARKER = "diverged";
     private static final String CONFLICTING_MARKER = "conflicting";
+    private static final String CONFLICTING_TERM_FILE = "conflicting-term";
 
     private final Path root;
     private final CommitHistory commitHistory;
@@ -203,6 +204,21 @@ public final class GroupDirectory {
 
     public void clearConflictingMarker() throws IOException {
         deleteMarker(CONFLICTING_MARKER);
+    }
+
+    /** Stores the highest term of a history with which the replica has conflicted. It outlasts the conflict. */
+    public void writeConflictingTerm(long term) throws IOException {
+        ChecksummedFiles.writeContent(
+                root.resolve(CONFLICTING_TERM_FILE),
+                ByteBuffer.allocate(Long.BYTES).putLong(term).array());
+    }
+
+    /** Returns the term last passed to {@link #writeConflictingTerm}, or 0 if its file is missing or damaged. */
+    public long readConflictingTerm() throws IOException {
+        Path file = root.resolve(CONFLICTING_TERM_FILE);
+        return Files.exists(file)
+                ? ChecksummedFiles.readContent(file).map(ByteBuffer::getLong).orElse(0L)
+                : 0;
     }
 
     /** See {@link org.mailrewind.raft.recovery.UnsharedEntries}. */

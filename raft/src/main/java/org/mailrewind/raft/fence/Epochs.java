@@ -37,9 +37,17 @@ public final class Epochs {
 
     /** Returns the first term of a new epoch that follows that of {@code term}. */
     public static long createFirstTerm(long term) {
-        long epoch = ((countRecoveries(term) + 1) << RANDOM_BITS)
-                + ThreadLocalRandom.current().nextInt(1 << RANDOM_BITS);
-        return epoch << EPOCH_SHIFT;
+        return createFirstTerm(term, 0);
+    }
+
+    /**
+     * Like {@link #createFirstTerm(long)}, but the epoch also exceeds that of {@code conflictingTerm}, a term of another
+     * history. It counts that history's recoveries only if the random bits do not suffice, since they have left no gap here.
+     */
+    public static long createFirstTerm(long term, long conflictingTerm) {
+        long minEpoch = Math.max((countRecoveries(term) + 1) << RANDOM_BITS, getEpoch(conflictingTerm) + 1);
+        long maxEpoch = minEpoch | ((1 << RANDOM_BITS) - 1);
+        return ThreadLocalRandom.current().nextLong(minEpoch, maxEpoch + 1) << EPOCH_SHIFT;
     }
 
     /**

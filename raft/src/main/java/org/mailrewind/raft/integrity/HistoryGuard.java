@@ -25,7 +25,8 @@ public record HistoryGuard(CommitHistory commits, BooleanSupplier hasData, Recov
         if (peerLeads
                 ? peerTerm > term || !fenceLifted
                 : !fenceLifted && Epochs.countRecoveries(peerTerm) > Epochs.countRecoveries(term)) {
-            reportConflict("a forced recovery separates its term " + term + " from a peer's term " + peerTerm);
+            reportConflict(new EpochConflictException(
+                    "a forced recovery separates its term " + term + " from a peer's term " + peerTerm, peerTerm));
         }
         return false;
     }
@@ -41,7 +42,8 @@ public record HistoryGuard(CommitHistory commits, BooleanSupplier hasData, Recov
             return true;
         }
         if (isCurrentLeader.getAsBoolean()) {
-            reportConflict("the leader's entry " + entry + " contradicts the applied entry " + committed);
+            reportConflict(
+                    new IOException("the leader's entry " + entry + " contradicts the applied entry " + committed));
         }
         return false;
     }
@@ -56,7 +58,7 @@ public record HistoryGuard(CommitHistory commits, BooleanSupplier hasData, Recov
         return admitted;
     }
 
-    private void reportConflict(String description) {
-        trigger.fail(RecoveryAction.KEEP_CONFLICTING_HISTORY, new IOException(description));
+    private void reportConflict(IOException cause) {
+        trigger.fail(RecoveryAction.KEEP_CONFLICTING_HISTORY, cause);
     }
 }

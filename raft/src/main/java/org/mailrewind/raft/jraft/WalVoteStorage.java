@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.mailrewind.raft.fence.Epochs;
+import org.mailrewind.raft.integrity.EpochConflictException;
 import org.mailrewind.raft.integrity.RecoveryAction;
 import org.mailrewind.raft.membership.Membership;
 import org.mailrewind.raft.wal.GroupLog;
@@ -48,9 +49,9 @@ public final class WalVoteStorage implements RaftMetaStorage {
         this.trigger = trigger;
     }
 
-    /** Permits this replica to enter the epoch after that of {@code term} with its data; returns its first term. */
-    public long startEpochAfter(long term) {
-        long firstTerm = Epochs.createFirstTerm(term);
+    /** Permits this replica to enter an epoch above those of both terms with its data; returns its first term. */
+    public long startEpochAfter(long term, long conflictingTerm) {
+        long firstTerm = Epochs.createFirstTerm(term, conflictingTerm);
         forcedTerm = firstTerm;
         return firstTerm;
     }
@@ -65,7 +66,7 @@ public final class WalVoteStorage implements RaftMetaStorage {
             if (lastTerm >= 0 && getEpoch(term) > getEpoch(lastTerm)) {
                 trigger.fail(
                         RecoveryAction.KEEP_CONFLICTING_HISTORY,
-                        new IOException("term " + term + " follows a forced recovery"));
+                        new EpochConflictException("term " + term + " follows a forced recovery", term));
                 return false;
             }
         }

@@ -636,14 +636,14 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         return !proposals.isEmpty();
     }
 
-    /** Makes this replica the only voter of a new epoch, and campaigns. Blocks. */
-    void forceElection() throws IOException {
+    /** Makes this replica the only voter of a new epoch, which exceeds that of {@code conflictingTerm}, and campaigns. Blocks. */
+    void forceElection(long conflictingTerm) throws IOException {
         LOG.warn("Forcing the recovery of group {} from its entry {}", node.getGroupId(), node.getLastEntry());
         clearLossMarkers();
         long appliedTerm = directory.getCommitHistory().getLastEntry().term();
         directory.clearPositions();
-        long term =
-                voteStorage.startEpochAfter(Math.max(elector.getHighestTerm(), Math.max(log.getTerm(), appliedTerm)));
+        long term = voteStorage.startEpochAfter(
+                Math.max(elector.getHighestTerm(), Math.max(log.getTerm(), appliedTerm)), conflictingTerm);
         node.stepDownTo(term, "forced recovery");
         node.overrideMembership(Membership.of(List.of(context.address()), List.of()));
         elector.overrideFence();

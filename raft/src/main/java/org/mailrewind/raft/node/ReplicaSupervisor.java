@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.ResourceErrors;
@@ -23,6 +24,7 @@ import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
 import org.mailrewind.raft.integrity.CommitHistory;
 import org.mailrewind.raft.integrity.Continuity;
+import org.mailrewind.raft.integrity.EpochConflictException;
 import org.mailrewind.raft.integrity.RecoveryAction;
 import org.mailrewind.raft.membership.Membership;
 import org.mailrewind.raft.proto.ProbeResponse;
@@ -66,6 +68,9 @@ final class ReplicaSupervisor<A, R> {
     private final Continuity continuity;
     private final AtomicReference<@Nullable RecoveryAction> neededAction = new AtomicReference<>();
     private final AtomicBoolean restartScheduled = new AtomicBoolean();
+    /** The highest term of a history with which the replica has conflicted. A forced recovery exceeds its epoch. */
+    private final AtomicLong conflictingTerm = new AtomicLong();
+
     private final AtomicBoolean verifying = new AtomicBoolean();
 
     private volatile @Nullable Incarnation<A, R> incarnation;
@@ -134,7 +139,7 @@ final class ReplicaSupervisor<A, R> {
         if (Epochs.getEpoch(peerEntry.term()) > Epochs.getEpoch(getStoredTerm())) {
             recordFailure(
                     RecoveryAction.KEEP_CONFLICTING_HISTORY,
-                    new IOException(peer + " has the history of a forced recovery"));
+                    new EpochConflictException(peer + " has the history of a forced recovery", peerEntry.term()));
         } else {
             pending.requestProof(context, groupId, peer, peerEntry, holdsAllCommittedEntries);
         }
@@ -199,7 +204,9 @@ final class ReplicaSupervisor<A, R> {
         DiscardOrder order = new DiscardOrder(context, groupId, leader, leaderTerm, safeguard);
         replaceDiscardOrder(order);
         // The replicas of the old history must not elect a leader meanwhile.
-        fail(RecoveryAction.KEEP_CONFLICTING_HISTORY, new IOException(leader + " leads another history"));
+        fail(
+                RecoveryAction.KEEP_CONFLICTING_HISTORY,
+                new EpochConflictException(leader + " leads another history", leaderTerm));
         // The discard proceeds if the caller cancels its future.
         return executeDiscardOrder(order).copy();
     }
@@ -272,6 +279,9 @@ final class ReplicaSupervisor<A, R> {
     }
 
     private void recordFailure(RecoveryAction requested, Throwable cause) {
+        if (cause instanceof EpochConflictException conflict) {
+            conflictingTerm.accumulateAndGet(conflict.getPeerTerm(), Math::max);
+        }
         RecoveryAction action = cause instanceof HaltException ? RecoveryAction.HALT : requested;
         RecoveryAction previous =
                 neededAction.getAndUpdate(old -> old == null || action.compareTo(old) > 0 ? action : old);
@@ -463,6 +473,7 @@ final class ReplicaSupervisor<A, R> {
                 case REBUILD_FROM_PEERS -> throw new Checkpoint.DamagedException(failureReason, null);
                 case KEEP_CONFLICTING_HISTORY, ADOPT_NEW_HISTORY -> {
                     continuity.recordLoss();
+                    syncConflictingTerm();
                     LogPosition lastEntry = storage.getLastEntry();
                     boolean hasEntries = lastEntry.index() > 0;
                     conflictingEntry = hasEntries ? lastEntry : null;
@@ -497,6 +508,20 @@ final class ReplicaSupervisor<A, R> {
             resetInMemoryState();
         }
         return true;
+    }
+
+    /** Raises {@link #conflictingTerm} and its file to their maximum, and returns it. An I/O error must not block a recovery. */
+    private long syncConflictingTerm() {
+        try {
+            long storedTerm = directory.readConflictingTerm();
+            long term = conflictingTerm.accumulateAndGet(storedTerm, Math::max);
+            if (term > storedTerm) {
+                directory.writeConflictingTerm(term);
+            }
+        } catch (IOException e) {
+            LOG.warn("Failed to read or write the conflicting term of group {}", groupId, e);
+        }
+        return conflictingTerm.get();
     }
 
     /** An in-memory state reports index 0 whatever it holds, so the log would apply to it a second time. */
@@ -588,7 +613,7 @@ final class ReplicaSupervisor<A, R> {
         }
         running = getRunning();
         if (running != null) {
-            running.forceElection();
+            running.forceElection(syncConflictingTerm());
         }
         return running;
     }

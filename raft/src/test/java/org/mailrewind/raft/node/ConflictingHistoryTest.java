@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.raft.DiscardSafeguard;
 import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.node.TestCluster.Node;
 
 /** Two histories of one group, each with acknowledged entries. Only an operator discards one. */
@@ -225,6 +226,25 @@ class ConflictingHistoryTest {
         startAndWaitForConflict(first, "common", "abandoned");
         startAndWaitForConflict(third, "common");
         discardAndRejoin(List.of(first, third), "common", "current");
+    }
+
+    @ParameterizedTest(name = "the conflicting replica restarts: {0}")
+    @ValueSource(booleans = {false, true})
+    void recoveryExceedsTheEpochOfTheConflictingLeader(boolean restarts) throws IOException {
+        // After two recoveries, the random bits alone cannot give the next recovery a higher epoch.
+        recoverAndAppend(first, "abandoned");
+        recoverAndAppend(first, "also abandoned");
+        long abandonedTerm = first.group.getTerm();
+        startAndWaitForConflict(second, "common");
+        first.kill();
+        if (restarts) {
+            second.kill();
+            startAndWaitForConflict(second, "common");
+        }
+
+        second.group.forceRecover().join();
+
+        assertThat(Epochs.getEpoch(second.group.getTerm())).isGreaterThan(Epochs.getEpoch(abandonedTerm));
     }
 
     @Test
