@@ -11,6 +11,6 @@
   The count of recoveries rises further only if no higher bits exist, because `GapService.describeGaps` reports a skipped count as a recovery without a gap.
 - **Cost:** two independent recoveries that exceed the same epoch draw from a smaller range. They collide in about one of 5,600 pairs, not one of 65,536 (computed).
 
-**Still open** (by reading; no script shows it). The random bits still decide if the second survivor has no record of the first recovery: it was down or cut off
+**Still open** (`history/final_unknown_survivor_displaces_later_recovery.py` shows the first case; the others are by reading). The random bits still decide if the second survivor has no record of the first recovery: it was down or cut off
 throughout, an earlier release marked its conflict, or it restarted after a full disk had refused the file. Its data then equals that of a replica whose group was never recovered,
 so only a clock could order the two, which replication-11 rejected. The displaced replicas keep their mail. A first survivor that restarts yields.
