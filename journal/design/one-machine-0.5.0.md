@@ -5,6 +5,20 @@ Each table is one otherwise idle 32-core AMD EPYC virtual machine, with three al
 [serving performance](../../docs/reference/serving-performance.md) have the commands. No mailbox was wrong, no live command was refused, and every `undo verify` passed.
 *Wait* is the time for which the virtual CPUs waited for the host's during a run. It was not recorded for the loads of `bench/undo-scenario`, and each of those was measured once.
 
+## Standard and rewritten
+
+| 8ffab4a6, `--scale 0.3 --warmup-seconds 40` | `standard`: 0.4.0 | 0.5.0 | `rewritten`: 0.4.0 | 0.5.0 |
+| --- | --- | --- | --- | --- |
+| Undo, s | 3.21; 3.17; 2.99 | 2.76; 2.53; 2.57 | 4.21; 4.80; 4.25 | 4.21; 4.26; 4.08 |
+| Client p99, ms | 126; 118; 109 | 102; 114; 114 | 100; 105; 95 | 77; 95; 89 |
+| The same before the undo | 29; 25; 28 | 29; 26; 26 | 30; 28; 25 | 26; 24; 27 |
+| Storage CPU, s | 20.0; 19.5; 18.4 | 16.8; 15.2; 15.5 | 26.8; 30.4; 27.1 | 26.5; 26.9; 25.8 |
+| Disk reads, MB | 214; 599; 612 | 438; 486; 459 | 357; 530; 619 | 516; 524; 536 |
+| Cores in use before the undo | 4.92; 5.27; 5.42 | 5.55; 5.60; 5.46 | 5.74; 5.68; 5.29 | 5.61; 5.51; 5.50 |
+| CPU per loaded verb, µs | 430 | 432 | | |
+
+The window has 3.78 million verbs, and 12,996 mailboxes change. Wait: at most 0.4 s. The standard gain of 0.60 s exceeds the 0.22 s width of the older range.
+
 ## Realistic and sparse
 
 | 603e0ed7, `--scale 0.3 --warmup-seconds 40` | `realistic`: 0.4.0 | 0.5.0 | `sparse`: 0.4.0 | 0.5.0 |
@@ -62,6 +76,15 @@ Wait: 39, 13 and 5 s for 0.4.0; 24, 9 and 19 s for 0.5.0. Each run generates oth
 | Wait, s | 5; 416; 2 | 34; 2; 2 |
 
 Both loaded 2,001,611 verbs with 403,454 deliveries, and changed 6,986 or 6,987 mailboxes. The load saturates the cluster, and the retries whose reason was recorded are refusals for overload.
+
+## Deliveries against release 0.3.0
+
+| `lmtp-4k`, 32 outstanding | 0.3.0 (61173160): deliveries/s | p99, ms | e483df6e: deliveries/s | p99, ms |
+| --- | --- | --- | --- | --- |
+| First pass | 1,304; 1,798; 1,462 | 66.6; 51.2; 54.0 | 1,013; 1,249; 977 | 79.9; 65.3; 75.8 |
+| Second pass | 2,051; 2,801; 2,642 | 39.2; 26.1; 27.3 | 2,180; 2,666; 1,837 | 38.4; 34.8; 43.5 |
+
+Wait: at most 0.7 s. The medians differ by 449 and 462 per second, and the older ranges are 494 and 750 wide.
 
 ## Serving
 
