@@ -385,3 +385,76 @@ Four cores of a machine with a load average of 100 to 220 on 32 cores, often sha
 
 In the last run every shard had a leader, except for seconds, and went on committing, but 2 s of the workers' CPU time took about 40 s. A delivery that needs more than 2 s during an
 undo is refused, so starvation is the inferred cause.
+
+## Release 0.5.0
+
+Two independent testers (models) made these runs on a virtual machine with 32 cores, beside other tests. The [testers' leads](testers-leads-0.5.0.md) list earlier ones.
+Steal is the share of the cores' time that the host took, from `/proc/stat`.
+
+### On 6 overloaded cores
+
+All ran on 8675a44b1, often several at once.
+
+| Command | Faults | Undos | Result |
+| --- | --- | --- | --- |
+| `campaign --seed 9101 --storage-nodes 5 --partial-commits` | 9 | 5 | 1,490 violations of P6, with 4% idle and 20% steal. Shard 3 changed its leader four times in that undo. |
+| `campaign --seed 9203 --minutes 0 --partial-commits --background-mailboxes 200 --faults KILL,FREEZE,FLAPPING,CUT_LINK,DROP_INBOUND,POWER_LOSS,OVERLOAD` | 14 | 5 | 325 violations of P6, with 4% idle and 10% steal. No election. |
+| `record_history.py --seed 9105 --retention-seconds 25` | 9 | 12 | Passed with the corrected checker |
+| `record_history.py --seed 9204 --stateful-filters` | 7 | 9 | Passed with the corrected checker |
+| `record_combined_load.py --seed 9202` | 5 | 1 | Reported a commit's documented omission after a lossy recovery as P7, before that correction |
+| `record_combined_load.py --seed 9104` | 6 | 2 | Passed with the corrected checker |
+
+The checkers lacked four exceptions of the manual: follow-up notices older than the window, late forwards of an undo that was open at a lossy gap, that omission, and
+`NO [EXPUNGEISSUED]` for a UID range.
+
+### The last check
+
+One cluster ran at a time, on 10 cores, or 8 for `bench`. Until the second `bench` run, other tests shared some of them.
+
+| Product | Command | Faults | Undos | Idle, steal | Result |
+| --- | --- | --- | --- | --- | --- |
+| cc6cd2eb6 | `campaign --seed 9101 --storage-nodes 5 --partial-commits` | 9 | 5 | 11%, 19% | 3 violations of P6, below |
+| cc6cd2eb6 | The first `bench undo` of "P6 at the peak load", seed 1 | | 3 | 14%, 18% | Passed |
+| cc6cd2eb6 | The second, seed 1 | | 2 | 19%, 25% | P6 held. One wrong mailbox, below. |
+| 3a42aa10b | `overlap --seed 9602 --rounds 1` | 10 | 279 | 38%, 12% | Passed, with 5 restores |
+| 923f79905 | `bench undo --verb-api --realistic --verbs 3000 --mailboxes 120 --imap-rate 900 --delivery-rate 80 --list-percent 0 --undos 12 --warmup-seconds 3 --seed 2`, 4 shards | | 12 | Not measured | Passed. It was meant to repeat the wrong mailbox. |
+| 923f79905 | `record_combined_load.py --seed 9603` | 28 | 7 | 58%, 5% | Passed, with 3 forced recoveries and a restore |
+| 724a6ed91 | `campaign --seed 9604 --minutes 0 --partial-commits --backup` | 18 | 5 | 24%, 8% | 1 violation of P6, below. The 6 restores passed. |
+
+`suite` and `control` were not part of this check. On idle cores, the candidate for 0.4.0 had taken 3.1 to 4.7 s for the undos at the peak load, with writes of at most 361 ms.
+These runs do not show whether the host alone explains the difference.
+
+### P6 in seeds 9101 and 9604
+
+In seed 9101, three deliveries got their 250 after 2,293, 2,299 and 2,326 ms, and the limit is 2,250. All were in the commit of the one undo without a fault. In that undo the cores were
+9% idle, the host took 10%, the run 63% and other processes the rest. The median delivery to the two kept mailboxes took 874 ms in the commit.
+
+| Threads | Time waiting for a CPU, divided by time running (`schedstat`, every 2 s) |
+| --- | --- |
+| Each front-end's `mail-io` | 6 to 10 |
+| The state machines of storage1, which led the busiest shard | 3 to 9 |
+| The test's clients | 8 to 16 |
+
+There was no election. Storage1 was judged slow after the first violation, and handed two shards over in 0.2 s during the other two. The cause is inferred, not traced: the deadline
+starts when the front-end has read the email, the 250 is due at that deadline ([census-2](../bugs/census-2-completion-has-its-own-deadline.md)), and scheduling delays in the front-end and the client
+add 0.3 s outside it. `Delivery` has no second deadline for such mail. The seed has now violated P6 in four of four runs, and none had spare cores.
+
+In seed 9604, one delivery got its 250 after 2,287 ms, early in the commit. No other test used the cores, and the host took 5%, but the run itself took 81%.
+The `mail-io` threads waited 5 to 9 times as long as they ran. So 10 cores are too few for the spare ones that `AvailabilityChecker` assumes.
+
+### An email in INBOX and Trash
+
+After the second undo, which returns to the faulty filter, the benchmark reported `message 396 is in INBOX and TRASH` for a user who moves by `COPY`. The tester's script deleted
+the cluster's data when the benchmark ended, which was a mistake: the mailbox's history would have shown the cause.
+
+Sequences were then tried on a real cluster, with an undo that moves an email from INBOX to Junk, or discards it. Both undos gave the same results. Every command names the old UID.
+
+| Before the cutover | After it | The email ends in |
+| --- | --- | --- |
+| | `\Flagged`, `COPY` to Trash, `\Deleted`, `EXPUNGE` | INBOX and Trash, with a follow-up notice |
+| | `\Flagged`, `MOVE` to Trash | INBOX, with a follow-up notice |
+| None, one, two or all of `COPY` to Trash, `\Deleted`, `EXPUNGE` | The rest | Trash |
+| `\Flagged` | `COPY` to Trash, `\Deleted`, `EXPUNGE` | Trash |
+
+Release 0.4.0 gives the first two results too. They follow the rules: rule 4 returns the flagged message to INBOX, the forwarded deletion starts a guard, and rule 9 keeps the source.
+That is [read-returns](../bugs/read-returns-import-repeat-fixes-that-lose-mail.md) with a `COPY`. The benchmark's users can send the first sequence, which its record cannot represent, so it is the likely cause.
