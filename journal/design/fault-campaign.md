@@ -420,6 +420,7 @@ One cluster ran at a time, on 10 cores, or 8 for `bench`. Until the second `benc
 | 923f79905 | `bench undo --verb-api --realistic --verbs 3000 --mailboxes 120 --imap-rate 900 --delivery-rate 80 --list-percent 0 --undos 12 --warmup-seconds 3 --seed 2`, 4 shards | | 12 | Not measured | Passed. It was meant to repeat the wrong mailbox. |
 | 923f79905 | `record_combined_load.py --seed 9603` | 28 | 7 | 58%, 5% | Passed, with 3 forced recoveries and a restore |
 | 724a6ed91 | `campaign --seed 9604 --minutes 0 --partial-commits --backup` | 18 | 5 | 24%, 8% | 1 violation of P6, below. The 6 restores passed. |
+| ebc1aec85 | `record_combined_load.py --seed 9605 --seconds 80 --faults force_recover,resume,kill` | 7 | 2 | 66%, 1% | Passed, with 4 forced recoveries and a restore |
 
 `suite` and `control` were not part of this check. On idle cores, the candidate for 0.4.0 had taken 3.1 to 4.7 s for the undos at the peak load, with writes of at most 361 ms.
 These runs do not show whether the host alone explains the difference.
