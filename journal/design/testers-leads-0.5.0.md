@@ -114,3 +114,23 @@ Leads:
 - Seen: without a scan record, a late forward's subject was unfolded into a line of 1,758 bytes. Such a forward may also lose upstream `Authentication-Results` and ARC fields.
 - sender-1's script probably does not exercise its fix, because rspamd 3.4 caches maps outside the script's directory.
 - A forwarded deletion can hash 64 emails on the apply thread.
+
+## At the release
+
+Nine more testers (models) and a second reader tried the changes from 8675a44b1 on. [The release's checks](release-checks-0.5.0.md) replace the due checks above, and most of the leads above have been fixed or dismissed.
+
+**Only read, or not tried by any tester:** the pending snapshots and the omission report of fence-1's fix, the fixes of final-1, ledger-6, ledger-7 and batch-1, late forwards' header fields, mail that 0.4.0 queued, ManageSieve's `BYE`,
+and `conflicting-term` on a full disk or under 0.4.0. Not seen to fail without their fixes: the Java tests of fence-1, fence-2, importer-1 and batch-3, and some of those of the confirmed imports and the backup's log.
+
+Leads:
+
+- `backup restore --mailbox` cannot write a folder name over 255 bytes, a user who keeps setting `\Deleted` can fail an export, and blocks of an unfinished checkpoint are never deleted.
+- `mailbox restore` pages in quadratic time.
+- Seen: in three long random histories of cancelled imports, an upload ended in Junk without flags, or lost `\Seen`.
+- Seen: if an intruder expunged one copy of an imported email and the owner the other, cancelling the intruder and the first of two imports returns neither. UND-12 can be read either way.
+- Since ledger-7's fix, `EXISTS` can precede the logged claim that a client was told of repaired mail, so a front-end's crash could lose that record.
+- A degraded commit that is paused, or that a returned shard cannot repeat, can hold later undos on that shard.
+- `--to filter:N --cancel-client` may miss writes while N is pending on a stopped shard.
+- Seen: a node that was marked slow won an election.
+- Seen once: `PUTSCRIPT` through a front-end of 0.4.0 got `BYE (TRYLATER)`.
+- In the `body` scenario, the clients' p99 before the undo was about twice that of 0.4.0.

@@ -3,7 +3,7 @@
 ## The release candidate
 
 Commit 3d2dfec82 against release 0.4.0, on the same 56 machines, by [the earlier method](#after-the-speed-work): one load and one run of each case per build, 0.4.0 first. It took 620 core-hours.
-Each storage node had its own CPU cgroup. [Undo performance](../../docs/reference/performance.md#the-full-size) has the times and latencies. Later commits change imports, the backup and recoveries, and no part of an undo without a recovery.
+Each storage node had its own CPU cgroup. [Undo performance](../../docs/reference/performance.md#the-full-size) has the times and latencies. Later commits change imports, the backup, rescores and recoveries, which this run does not use.
 
 The first undo took **12.0 s, against a limit of about 2.5 s.** Its work is 31 core-seconds per node.
 
@@ -36,7 +36,7 @@ A client's request took 14 ms, and the slowest 1% over 205 ms; before the undo, 
 | A tail of at most 15%, also with slow nodes | Met in all five replays and four commits. **Missed in the first commit: 16%.** |
 | A killed zone costs at most 1.5 times; twice the peak 1.7 times | Met: 1.27 and 1.17 against the first undo, and 1.46 and 1.34 against the second. |
 | Client p99 no worse | **Missed.** It was 1.4 to 2.2 times that before. 0.4.0 had 0.7 to 2.6, with stalls in two of its warm-ups. |
-| A handful of slow verdicts and leader changes | **Missed.** 35 verdicts in the series, about 570 changes in the load, and about 110 in each undo. In the load, 55 replicas on five nodes restarted for a hanging sync. |
+| A handful of slow verdicts and leader changes | **Missed.** 35 verdicts in the series, about 570 changes in the load, and about 110 in each undo. In the load, replicas on five nodes restarted 55 times for a hanging sync. |
 | A delivery's CPU time of 0.3.0 | See [one machine](one-machine-0.5.0.md). The loads took 1,202 s, and 1,197 s for 0.4.0. |
 
 [What stood in the way](#what-stands-in-the-way) still does: unfinished nodes idle about one core, apply threads wait 1.9 cores in the run queue during the commit, and the last nodes are those that lose cores or take over shards.
