@@ -77,6 +77,7 @@ Each patch applies to the commit that it or its entry names.
 - [The recovery fence](design/recovery-fence.md)
 - [Requests go through another node when a link fails](design/relayed-requests.md)
 - [Checks of release 0.4.0](design/release-checks-0.4.0.md)
+- [Checks of release 0.5.0](design/release-checks-0.5.0.md)
 - [The cost of replaying a mailbox](design/replay-cost.md)
 - [Header parsing in a replay](design/replay-header-parsing.md)
 - [Halving the replay's cost per verb](design/replay-per-verb-0.5.0.md)
@@ -163,6 +164,10 @@ Each patch applies to the commit that it or its entry names.
 - [A jump of the clocks expired the backup](bugs/backup-clock-jump.md)
 - [Moving the backup to another store](bugs/backup-store-move.md)
 - [A store that looked empty lost its history](bugs/backup-unmounted-store.md)
+- [batch-1: a rescore keeps the faulty value of a map that has its own poll interval](bugs/batch-1-rescore-ignores-poll-interval-of-map.md)
+- [batch-2: in a large backup, a marked log batch ends its run only at the next regular audit](bugs/batch-2-large-store-delays-new-run.md)
+- [batch-3: the repetition of an interrupted restore of a mailbox mixes two instants](bugs/batch-3-repeated-restore-mixes-instants.md)
+- [The benchmark's record kept `\Deleted` on a moved message](bugs/benchmark-record-keeps-deleted-flag.md)
 - [bounds-1: a password change left a COPY of over 500 messages partial](bugs/bounds-1-password-change-interrupts-copy.md)
 - [bounds-2, -3, -5: regressions from the fixes of W16, serve-1 and W17](bugs/bounds-2-3-5-regressions-of-fallbacks.md)
 - [bounds-4: an undo that could not advance refused large mail without a time limit](bugs/bounds-4-stalled-undo-defers-large-mail.md)
@@ -217,6 +222,7 @@ Each patch applies to the commit that it or its entry names.
 - [A rescan with an unchanged rspamd moved mail](bugs/delivery-3-7-8-16-20-23-clients-1-2-W17-rescan-input.md)
 - [`duplicate` and `mailboxexists` answered from the wrong timeline](bugs/delivery-5-6-9-17-undo-5-races-7-12-mailbox-tests-across-timelines.md)
 - [A recovered shard depended on one copy (discard-2)](bugs/discard-2-single-copy-after-recovery.md)
+- [A pause of the survivor ends the discards of a forced recovery](bugs/discard-ends-at-a-pause.md)
 - [A user filter was not installed in a dormant mailbox](bugs/dormant-user-filter.md)
 - [edition-1: rule 10 stopped at the family](bugs/edition-1-reliance-across-families.md)
 - [election-1: a recovered shard waits without end for a paused nested commit](bugs/election-1-catch-up-awaits-paused-nested-commit.md)
@@ -225,6 +231,7 @@ Each patch applies to the commit that it or its entry names.
 - [Adopted filters were not ordered against the open repair (epoch-1, epoch-2)](bugs/epoch-1-adopted-filter-and-repair-order.md)
 - [A rewind to a lost filter omitted the writes before its repeat (epoch-3)](bugs/epoch-3-rewind-to-lost-filter.md)
 - [A recovery from a replica that missed another reused its numbers (epoch-4)](bugs/epoch-4-second-recovery-reuses-numbers.md)
+- [epoch2-1: a shrunk cluster changes its id when its last node loses its topology file](bugs/epoch2-1-shrunk-cluster-changes-its-id.md)
 - [A commit's time estimate did not fall (estimate-1)](bugs/estimate-1-time-left.md)
 - [A second restore lowered UIDs (export-1)](bugs/export-1-second-restore-lowers-uids.md)
 - [A second restore reused UIDs (export-10)](bugs/export-10-second-restore-reuses-uids.md)
@@ -242,15 +249,20 @@ Each patch applies to the commit that it or its entry names.
 - [Two fault runs outside CI report violations](bugs/fault-runs-with-violations.md)
 - [An undo that spanned a forced recovery committed a replaced repair, or never ended (faults-1, faults-2, faults-3)](bugs/faults-1-2-3-undo-across-a-recovery.md)
 - [faults-4: a second follow-up notice did not replace the first](bugs/faults-4-follow-up-expires-early.md)
+- [fence-1: a recovered shard lacks a pending snapshot, and drops a lost commit that names it](bugs/fence-1-catch-up-omits-pending-snapshot.md)
 - [A damaged MANIFEST rolled a checkpoint back (fence-1)](bugs/fence-1-damaged-manifest-rolls-back.md)
+- [fence-2: a pause of the survivor after the verification still ends a discard](bugs/fence-2-pause-before-erasure-ends-discard.md)
 - [fence-2: a regex that hangs release 0.2.0 could be activated during the upgrade](bugs/fence-2-regex-before-the-rise.md)
 - [fence-3: `force-recover` passes over a database whose Raft directory is lost](bugs/fence-3-state-without-term.md)
 - [Five leads about filters](bugs/filter-leads-duplicates-regex-and-large-emails.md)
+- [final-1: a recovered coordinator halts its replica on 0.4.0](bugs/final-1-adoption-halts-old-coordinator-replica.md)
+- [final-2: a paused survivor displaces a later forced recovery](bugs/final-2-paused-survivor-displaces-later-recovery.md)
 - [A follow-up notice said "moved from Bin to Bin"](bugs/follow-up-moved-to-the-same-folder.md)
 - [followup-1 to -6: gaps in the fixes of imports and slow filters](bugs/followup-1-to-6-gaps-of-later-fixes.md)
 - [full-1, full-5: leaders moved all the time, and the status gave an old reason](bugs/full-1-full-5-leadership-churn.md)
 - [full-2: after a crash of all nodes, some shards were stopped for a minute](bugs/full-2-restart-of-all-nodes.md)
 - [`alias list` and `undo report --unchanged` took minutes with 2 million mailboxes (full-3)](bugs/full-3-listings-that-walk-all-mailboxes.md)
+- [full-4: a write that is logged but unanswered after 2 s gets BYE (open)](bugs/full-4-logged-write-gets-bye.md)
 - [Two differences that did not recur (full-6, trash-diff)](bugs/full-6-trash-diff-not-reproduced.md)
 - [Holes in the fix of recoveries (gaps-1, gaps-3 to gaps-7)](bugs/gaps-1-3-4-5-6-7-side-effects-of-history-gaps.md)
 - [gaps-2: `force-recover` calls a recovery from restored disks lossless](bugs/gaps-2-restored-disks-count-as-intact.md)
@@ -258,12 +270,14 @@ Each patch applies to the commit that it or its entry names.
 - [An undo that cancels an APPEND left a running COPY partial (group-4)](bugs/group-4-cancelled-append-interrupts-copy.md)
 - [A family of over 16,384 messages loses its guard (guard-1)](bugs/guard-of-large-family.md)
 - [L2 and H1: unread mail counts as opened, so an undo leaves it deleted](bugs/H1-L2-unread-mail-counts-as-opened.md)
+- [H10: two of its fixes let abandoned replicas serve old mail (undone)](bugs/H10-abandoned-replicas-serve-old-mail.md)
 - [H10: a demoted replica replaces a failed voter only on an operator's command (open)](bugs/H10-automatic-replacement.md)
 - [H10 in part, and adopted-hang: two intact replicas, or one survivor, cannot continue](bugs/H10-demoted-replica-and-sole-voter.md)
 - [H10 and H11 in part: two restarts beside a dead node, a long stop, and two learners](bugs/H10-two-restarts-and-long-stop.md)
 - [H11: a damaged MANIFEST fails a forced recovery](bugs/H11-damaged-manifest-fails-recovery.md)
 - [H11: an uncommitted entry stops a restart after a demotion, or with a damaged checkpoint](bugs/H11-demotion-or-damaged-checkpoint.md)
 - [H11: one failed log sync needs a restart](bugs/H11-failed-log-sync.md)
+- [H11: attempts at the readable uncommitted entry and the doubly damaged checkpoint (open)](bugs/H11-two-attempts.md)
 - [H11: the uncommitted entries of a damaged log fence an intact majority](bugs/H11-uncommitted-entry-fences-majority.md)
 - [A failed install left a directory of hard links (H12)](bugs/H12-failed-install-leaks-directory.md)
 - [H13: release 0.2.0 does not have the native leak](bugs/H13-native-leak.md)
@@ -276,6 +290,7 @@ Each patch applies to the commit that it or its entry names.
 - [Admin requests continued after their client had left (H6)](bugs/H6-abandoned-admin-requests.md)
 - [H6, H15, W16, S3, S9: limits that remain](bugs/H6-H15-W16-S3-S9-open-limits.md)
 - [The spool: one user could fill it, stall others with it, or end the front-end (H8, H15, protocols-2)](bugs/H8-H15-protocols-2-spool.md)
+- [held-lease: a waiting commit kept the memory that another undo needed](bugs/held-lease-waiting-commit-starves-other-undo.md)
 - [A restore omits mail, or picks the wrong folder (helpdesk-1 to -5)](bugs/helpdesk-1-to-5-restore-after-repairs-and-in-pages.md)
 - [A folder keeps the UIDVALIDITY of a cancelled client's replacement (helpdesk-6)](bugs/helpdesk-6-reused-name-keeps-new-uid-validity.md)
 - [history-1: followers cut over skipped mailboxes](bugs/history-1-follower-ignores-skip.md)
@@ -304,6 +319,9 @@ Each patch applies to the commit that it or its entry names.
 - [An import lost the subscription of a folder named " "](bugs/import-loses-blank-subscription.md)
 - [An earlier notice kept the subjects of a cancelled import](bugs/import-notice.md)
 - [An exported email with a date in the year 10000 could not be imported](bugs/import-year-10000.md)
+- [importer-1: cancelling an import removes an email that a later import has in two folders](bugs/importer-1-cancelled-import-loses-email-of-two-folders.md)
+- [importer-2: `alias list` fails during a rolling upgrade](bugs/importer-2-alias-list-fails-during-upgrade.md)
+- [importer-3: cancelling an import a second time returns a cancelled upload](bugs/importer-3-repeated-cancellation-returns-cancelled-upload.md)
 - [Four results of the rules that had become limits (keeps-less, first-home, lost-intent, undo-order)](bugs/keeps-less-first-home-lost-intent-undo-order.md)
 - [Discarded and moved replicas erased the last copy of mail (kept-1 to kept-5, discard-1)](bugs/kept-1-to-5-discarded-replicas.md)
 - [L1: misfiled mail in a trash folder was lost when that folder was emptied after the cutover](bugs/L1-trash-folder-of-a-mail-program.md)
@@ -320,9 +338,13 @@ Each patch applies to the commit that it or its entry names.
 - [A queued move skipped a retired UID inside its range (L9)](bugs/L9-retired-uid-inside-a-range.md)
 - [Writes by UID range missed retired UIDs silently (L9, W6, imap-9, races-13)](bugs/L9-W6-imap-9-races-13-stale-ranges.md)
 - [Ranges that skipped a retired UID, or named one that the client knew to be gone (L9, witness-5)](bugs/L9-witness-5-open-ranges-and-earlier-listings.md)
+- [A rescan hid a later milter's fields, and ManageSieve denied a change that may have applied](bugs/later-milter-and-managesieve-outcome.md)
 - [leader-1: a follower with a full disk kept moves between other nodes from ending](bugs/leader-1-full-follower-blocks-moves.md)
 - [Leads about the undo rules and IMAP, and three weak checks](bugs/leads-of-the-undo-rules.md)
 - [`mailbox restore` ignored the repairs in force (ledger-4, rewind-3, -4, -7, restore-one, web-16, web-23, tools-7, stress-11, lead 10)](bugs/ledger-4-restore-ignores-repairs.md)
+- [ledger-5: a recovered shard repeated a staged commit before the paused commit that it waited for](bugs/ledger-5-catch-up-awaits-paused-commit-after-stage.md)
+- [ledger-6: an incident's range omitted versions shorter than a bucket](bugs/ledger-6-incident-omits-brief-versions.md)
+- [ledger-7: an IMAP write during an undo took two deadlines](bugs/ledger-7-imap-write-takes-two-deadlines.md)
 - [limits-1, limits-9, limits-3, limits-4, H7: parsers used more memory than was reserved](bugs/limits-1-limits-9-limits-3-limits-4-H7-parser-memory.md)
 - [limits-10, H5, limits-11: large cutovers ended nodes or could not commit](bugs/limits-10-H5-limits-11-large-cutovers.md)
 - [Four searches froze a front-end (limits-12)](bugs/limits-12-header-search-never-yields.md)
@@ -347,6 +369,8 @@ Each patch applies to the commit that it or its entry names.
 - [Two replicas that stop just after their group's creation count as emptied (marker-1)](bugs/marker-1-stop-precedes-tick.md)
 - [Two loops without an end in the cluster's membership](bugs/membership-loops.md)
 - [meter-1 to meter-5: gaps in the first fixes of slow filters](bugs/meter-1-5-gaps-in-the-filter-limits.md)
+- [migrate-1: an export of 0.4.0 was imported without its script](bugs/migrate-1-export-restores-without-script.md)
+- [migrate-2: `alias list` fails while every storage node runs 0.4.0](bugs/migrate-2-alias-list-needs-an-upgraded-node.md)
 - [Two UIDs of one message in different requests (model-1, proof-1)](bugs/model-1-ranges-beyond-one-request.md)
 - [A retired UID shadowed the same message's live UID (model-1)](bugs/model-1-retired-uid-shadows-live-uid.md)
 - [A group's unprotected message, and two faults of retired UIDs (model-1 to model-4)](bugs/model-1-to-4-groups-and-retired-uids.md)
@@ -418,6 +442,10 @@ Each patch applies to the commit that it or its entry names.
 - [A long follow-up notice was lost with a mailbox deletion that was cancelled (races-11)](bugs/races-11-follow-up-lost-with-mailbox.md)
 - [One SEARCH answered from both sides of a cutover (races-6)](bugs/races-6-search-mixes-timelines.md)
 - [Results that stay, because their fixes lose mail (read-returns, import-repeat, duplicate-1)](bugs/read-returns-import-repeat-fixes-that-lose-mail.md)
+- [Cancelling an import removes the original of an uploaded copy (reader-1)](bugs/reader-1-cancelled-import-loses-original-of-upload.md)
+- [Cancelling an import brings back an intruder's cancelled writes (reader-2)](bugs/reader-2-cancelled-import-repeats-cancelled-writes.md)
+- [reader-3: cancelling an import switched off a script that a later import had too](bugs/reader-3-cancelled-import-deactivates-confirmed-script.md)
+- [Cancelling an import brings back an email that the owner has read and deleted (reader-4)](bugs/reader-4-cancelled-import-returns-deleted-email.md)
 - [A fast clock at a recovery emptied later undos (rebuild-1)](bugs/rebuild-1-fast-clock-at-recovery.md)
 - [Two emptied nodes of 0.2.0 elected a stale replica (rebuild-2)](bugs/rebuild-2-emptied-old-nodes.md)
 - [A coordinator leader of 0.2.0 ended the skipping of lost numbers (rebuild-3)](bugs/rebuild-3-old-coordinator-leader.md)
@@ -463,6 +491,7 @@ Each patch applies to the commit that it or its entry names.
 - [restart-3: an incident's command omits a weaker fault next to a stronger one](bugs/restart-3-weaker-adjacent-fault.md)
 - [Restoring expunged mail by a time range removed sent mail](bugs/restore-by-cancelled-range.md)
 - [A restore competed with a mail program's junk filter](bugs/restore-competes-with-client-filter.md)
+- [Four leads on restores and upgrades](bugs/restore-leads-undo-helpdesk-and-restart.md)
 - [A restore never ended in a mailbox of over 200,000 messages](bugs/restore-never-ends-in-large-mailbox.md)
 - [A restore gave identical emails the wrong dates](bugs/restore-swaps-dates-of-identical-emails.md)
 - [A retry got 452 from the mailbox that its first attempt had filled](bugs/retry-refused-by-its-own-copy.md)
@@ -508,6 +537,7 @@ Each patch applies to the commit that it or its entry names.
 - [scan-1: rspamd skipped checks above the spam threshold](bugs/scan-1-truncated-scans.md)
 - [The check of an undo's scope was slow, and needed every named shard](bugs/scope-check-of-an-undo.md)
 - [A search's MODSEQs were outside the memory budget](bugs/search-modseqs-outside-budget.md)
+- [A second restore returned discarded phishing to INBOX](bugs/second-restore-returns-discarded-mail-to-inbox.md)
 - [Evicted replay segments were not rebuilt (segment-eviction)](bugs/segment-eviction.md)
 - [sender-1: a rescore misses a changed value in a downloaded map](bugs/sender-1-rescore-ignores-map-values.md)
 - [sender-2: a rescore keeps a field that a rule derived from the faulty score](bugs/sender-2-rescore-keeps-field-of-score.md)
@@ -553,6 +583,7 @@ Each patch applies to the commit that it or its entry names.
 - [Open undos filled the heap with family tries (swift-1)](bugs/swift-1-tries-fill-heap.md)
 - [sync-1: data that only the page cache holds passes for durable](bugs/sync-1-page-cache-after-failed-sync.md)
 - [After an unrelated undo, a restore takes deleted mail for mail of Junk (timeline-1)](bugs/timeline-1-restore-misfiles-mail-after-unrelated-undo.md)
+- [Cancelling an import changed an email that a later import had confirmed (timeline-2, timeline-4, reader-1, reader-2, reader-4)](bugs/timeline-2-4-reader-1-2-confirmed-imports.md)
 - [Cancelling an import takes back the owner's changes to a confirmed email (timeline-2)](bugs/timeline-2-cancelled-import-drops-owners-flags.md)
 - [A returned folder answered a queued write with OK and no effect (timeline-3)](bugs/timeline-3-returned-folder-drops-forwarded-write.md)
 - [Cancelling an import brings back a cancelled upload (timeline-4)](bugs/timeline-4-cancelled-import-returns-cancelled-upload.md)
@@ -581,6 +612,7 @@ Each patch applies to the commit that it or its entry names.
 - [upgrade-1: values of level 4 reached replicas of 0.3.0](bugs/upgrade-1-level-4-values-in-old-logs.md)
 - [upgrade-2, upgrade-7: the new command line reaches a node of an earlier release](bugs/upgrade-2-7-command-line-reaches-old-node.md)
 - [Incident detection was silent, or ended incidents that continued (upgrade-3, -4, -5, web-10, web-15)](bugs/upgrade-3-4-5-web-10-15-incident-detection.md)
+- [The upgrade test violated SERVICE_RESUMES on a starved machine (open, no change)](bugs/upgrade-test-service-resumes.md)
 - [upload-time, B2, stage-bye, leads 7 and 8: writes during an undo miss P6](bugs/upload-time-stage-bye-write-deadline.md)
 - [vault-1, stress-10: a hung backup directory disabled the admin ports, and then mail](bugs/vault-1-hung-backup-directory.md)
 - [vault-2, vault-8, lead 15, record-3: the backup stopped for good, or without a warning](bugs/vault-2-8-record-3-stopped-backup.md)
@@ -630,14 +662,19 @@ Each patch applies to the commit that it or its entry names.
 - [automatic-voter-replacement.patch](patches/automatic-voter-replacement.patch)
 - [benchmark-folder-id-cache.patch](patches/benchmark-folder-id-cache.patch)
 - [body-read-ahead.patch](patches/body-read-ahead.patch)
+- [copy-lost-commands.patch](patches/copy-lost-commands.patch)
 - [cutover-prefetch.patch](patches/cutover-prefetch.patch)
+- [delivery-ignore-undos-of-0.4.0.patch](patches/delivery-ignore-undos-of-0.4.0.patch)
 - [hour-prefixed-keys.patch](patches/hour-prefixed-keys.patch)
 - [nonblocking-reads.patch](patches/nonblocking-reads.patch)
+- [omit-unreadable-table.patch](patches/omit-unreadable-table.patch)
 - [ordinary-failures.patch](patches/ordinary-failures.patch)
 - [pacer-floor.patch](patches/pacer-floor.patch)
 - [recipient-turns.patch](patches/recipient-turns.patch)
 - [replication-variants.patch](patches/replication-variants.patch)
 - [reversible-return.patch](patches/reversible-return.patch)
+- [rules-cancelled-verb-named-images.patch](patches/rules-cancelled-verb-named-images.patch)
+- [rules-former-name-and-anonymous-index.patch](patches/rules-former-name-and-anonymous-index.patch)
 - [seeded-bugs](patches/seeded-bugs)
 - [serving-prototypes.patch](patches/serving-prototypes.patch)
 - [shared-keep-verdict.patch](patches/shared-keep-verdict.patch)
@@ -645,5 +682,6 @@ Each patch applies to the commit that it or its entry names.
 - [store-row-cache.patch](patches/store-row-cache.patch)
 - [time-ordered-blobs.patch](patches/time-ordered-blobs.patch)
 - [undo-follower-apply-priority.patch](patches/undo-follower-apply-priority.patch)
+- [undo-limits.patch](patches/undo-limits.patch)
 - [undo-speed-after-0.2.0.patch](patches/undo-speed-after-0.2.0.patch)
 - [write-behind.patch](patches/write-behind.patch)
