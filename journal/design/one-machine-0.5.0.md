@@ -98,3 +98,12 @@ Wait: at most 0.7 s. The medians differ by 449 and 462 per second, and the older
 | Dovecot, `always` | 1,099; 1,373; 1,347 | 64.3; 53.0; 53.0 | 10,280; 15,064; 14,410 | 13.8; 9.6; 10.0 |
 
 Wait: 177, 7 and 0 s for 0.4.0 with Dovecot `always`; 98, 114 and 0 s for 0.5.0 with the default Dovecot. Only the third pair is undisturbed.
+
+| f66189c5, `reads` again, without Dovecot | IMAP commands/s | p99, ms |
+| --- | --- | --- |
+| 0.4.0, first pass | 4,930; 5,471; 5,126 | 18.8; 15.7; 17.7 |
+| 0.4.0, second pass | 5,713; 5,327; 5,442 | 14.3; 15.7; 15.6 |
+| 0.5.0, first pass | 4,748; 4,559; 4,823 | 20.0; 20.6; 19.6 |
+| 0.5.0, second pass | 5,832; 5,813; 5,733 | 14.7; 14.5; 14.6 |
+
+Wait: at most 0.3 s. The ranges do not overlap, but the second pass's gain of 371 per second is less than the older range's width of 386, and the first pass's loss of 378 is less than 541.
