@@ -14,7 +14,7 @@ Of 907 cases, 870 passed and 33 were expected failures. **They did not all run o
 | `crash_of_all_nodes_delays_service`, an expected failure | It exceeded the runner's 500 s. | Not repeated |
 | `runbook2_local_cluster_loses_its_seeds` | **Regression** of [the undone H10 rule](../bugs/H10-abandoned-replicas-serve-old-mail.md) | Fixed |
 | Two `undo/paged_copy_*` | `NO [INUSE]`, which the manual allows | They now check that nothing was copied, and retry, as for `EXPUNGEISSUED`. A second reader (a model) accepted that. |
-| Five in `history/`, `sigterm_drops_admin_request` and `small_email_flood_delays_light_user` | Failed; six of them on a time limit | Each passed its one further run, on a less loaded machine. Their logs were kept, but only that of `sigterm` was read: its 100 hashes outlasted the 20 s. |
+| Five in `history/`, `sigterm_drops_admin_request` and `small_email_flood_delays_light_user` | Failed, on a time limit or an unavailable mailbox | Each passed its one further run, on a less loaded machine. Their logs were kept, but only that of `sigterm` was read: its 100 hashes outlasted the 20 s. |
 | About 130 in `history/` | Not run: timeouts, set-up errors, and ports that killed scripts' nodes still held | The first run had 11 jobs at a load of 360, and was stopped. The runner now ends a case's processes. |
 
 ## Earlier releases
