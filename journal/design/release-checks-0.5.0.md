@@ -5,7 +5,7 @@ All ran on candidates between 8675a44b1 and 159df17a5, on a shared machine whose
 
 ## Bug tests
 
-Of 907 cases, 870 passed and 33 were expected failures. **They did not all run on the final code:** `delivery/` and a part of `history/` ran at 8675a44b1, and `imap/`, `operator/`, `recovery/`, `replication/`,
+Of 907 cases, 875 passed in their last run, 28 were expected failures, and 4 have no result. **They did not all run on the final code:** `delivery/` and a part of `history/` ran at 8675a44b1, and `imap/`, `operator/`, `recovery/`, `replication/`,
 `storage/` and `undo/` at 688b2f326, before the fence changed. CI runs the loss cases on each commit. Most nodes had only the C1 compiler.
 
 | Cases | First result | Then |
